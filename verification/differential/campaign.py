@@ -21,6 +21,7 @@ from .joins import random_join
 from .loops import random_loop
 from .scripts import random_script
 from .shrink import shrink
+from .ties import random_tie
 from .verdict import Kind, Reference, Verdict, judge
 
 # A family's generator, and how many of its consecutive seeds share a book.
@@ -28,6 +29,7 @@ FAMILIES = {
     "scripts": (random_script, 200),
     "joins": (random_join, 100),
     "loops": (random_loop, 25),
+    "ties": (random_tie, 50),
     "feedback": (random_feedback, 25),
 }
 BOOKS_PER_CLUSTER = 25

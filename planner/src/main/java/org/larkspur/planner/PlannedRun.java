@@ -7,9 +7,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
@@ -18,6 +20,7 @@ import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.Lowering;
+import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
 
 /** One execution of a script under a plan, seen from outside as a series of round trips. */
@@ -34,6 +37,7 @@ public final class PlannedRun {
     private final List<NodeExecutor.Step> asking = new ArrayList<>();
     private Progress.Finished finished;
     private long rounds;
+    private UnaryOperator<Demand> listener = demand -> demand;
 
     PlannedRun(Execution execution, Rounding rounding, Lowering lowering, Replanner replanner) {
         this.execution = execution;
@@ -94,6 +98,24 @@ public final class PlannedRun {
         return Objects.requireNonNull(finished, "the script has not ended");
     }
 
+    /** From now on each aggregate, as the script wrote it, is settled through what the listener makes of it. */
+    public PlannedRun through(UnaryOperator<Demand> newListener) {
+        listener = newListener;
+        return this;
+    }
+
+    /** The script itself, for a caller that has the answers to its aggregates already. The run is of no use after that. */
+    public Execution unplanned() {
+        return execution;
+    }
+
+    /** The aggregate as a question with no rewrites, unless no one site could evaluate it so. */
+    public Optional<Question> asWritten(int line, Fragment aggregate) {
+        SiteGroups groups = lowering.groups();
+        return groups.localize(aggregate)
+                .map(local -> new Question(local, groups.mapOf(local).getFirst().sites(), CallSite.of(line, local)));
+    }
+
     /** The plan that it follows at present. It changes when the data decides a size. */
     public Plan plan() {
         return replanner.plan();
@@ -132,7 +154,8 @@ public final class PlannedRun {
             case Progress.Finished end -> finished = end;
             case Progress.Waiting(List<Demand> demands) -> {
                 replanner.sizesKnown(execution.linesSizedByData().size());
-                for (Demand demand : lowering.separated(demands, replanner.stages())) {
+                for (Demand demand :
+                        lowering.separated(demands.stream().map(listener).toList(), replanner.stages())) {
                     CallSite origin = CallSite.of(demand.line(), demand.fragment());
                     Aggregate aggregate = lowering.lower(origin, demand.fragment(), replanner.stages());
                     executor.start(demand, replanner.route(aggregate)).ifPresent(open::add);

@@ -50,6 +50,10 @@ public enum Refusal implements Answer {
             ErrorCode.NUMERICALLY_UNSTABLE,
             "a column of this masked product has missing or infinite values, or does not fit the fixed-point range",
             "Replace missing values, and rescale columns beyond 1e130 or below 1e-130."),
+    ROUNDING_DECIDES(
+            ErrorCode.NUMERICALLY_UNSTABLE,
+            "some rows are within rounding of a jump, a pole or a clamp in this aggregate",
+            "Put a threshold between two possible values, and do not divide by what may be zero."),
     NOT_OPTED_IN(
             ErrorCode.CROSS_SITE_ROWS,
             "the site's policy does not allow masked exchange with the other site",

@@ -10,8 +10,15 @@ import org.larkspur.algebra.Lineage;
  * @param retained the attempt's kept values that are still of use; the site frees all others once the work is done,
  *     those that it has just been asked to keep included
  */
-public record Work(List<Fragment> fragments, Set<Lineage> retained) {
+public record Work(List<Fragment> fragments, Set<Lineage> retained, List<RangeCheck> checks) {
+    public Work(List<Fragment> fragments, Set<Lineage> retained) {
+        this(fragments, retained, List.of());
+    }
+
+    /** Checks of other fragments than its own are dropped. */
     public Work {
+        List<Fragment> own = fragments;
+        checks = checks.stream().filter(check -> own.contains(check.fragment())).toList();
         fragments = List.copyOf(fragments);
         retained = Set.copyOf(retained);
     }

@@ -171,7 +171,7 @@ public final class PlainEvaluator {
         };
     }
 
-    private static double fold(RowFold function, Matrix input, int row) {
+    public static double fold(RowFold function, Matrix input, int row) {
         DoubleStream cells = Arrays.stream(input.values(), row * input.cols(), (row + 1) * input.cols());
         return switch (function) {
             case SUM -> cells.sum();

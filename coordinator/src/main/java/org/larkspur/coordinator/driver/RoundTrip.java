@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
@@ -90,6 +91,9 @@ final class RoundTrip {
     private Map<SiteId, Work> work(
             Set<SiteId> forgetful, UnaryOperator<Fragment> usual, UnaryOperator<Fragment> replay) {
         Map<List<Object>, Work> shared = new HashMap<>();
+        List<RangeCheck> checks = questions.values().stream()
+                .flatMap(question -> question.checks().stream())
+                .toList();
         Map<SiteId, Work> work = new HashMap<>();
         for (SiteId site : questions.values().stream()
                 .flatMap(question -> question.sites().stream())
@@ -101,7 +105,12 @@ final class RoundTrip {
                     site,
                     shared.computeIfAbsent(
                             List.of(form, own),
-                            _ -> new Work(own.stream().map(form).toList(), keeping.retained())));
+                            _ -> new Work(
+                                    own.stream()
+                                            .map(checks.isEmpty() ? form : UnaryOperator.identity())
+                                            .toList(),
+                                    keeping.retained(),
+                                    checks)));
         }
         return work;
     }

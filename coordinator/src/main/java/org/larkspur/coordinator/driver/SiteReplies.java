@@ -34,7 +34,10 @@ final class SiteReplies implements ReplySource {
                 .distinct()
                 .toList();
         // A replayed round marks its values as kept too. Sites that lack them are then caught up from checkpoints.
-        List<Fragment> cut = keeping.apply(fragments, round.liveRows());
+        // Ranges are checked after the script's end, and on whole recipes.
+        boolean checksRanges =
+                questions.stream().anyMatch(question -> !question.checks().isEmpty());
+        List<Fragment> cut = checksRanges ? fragments : keeping.apply(fragments, round.liveRows());
         if (questions.isEmpty()) {
             return List.of();
         }

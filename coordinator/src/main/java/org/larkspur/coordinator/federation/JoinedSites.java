@@ -113,7 +113,8 @@ final class JoinedSites implements Federation {
     private static Map<SiteId, Work> without(Map<SiteId, Work> work, Predicate<Fragment> dropped) {
         Map<SiteId, Work> rest = new HashMap<>();
         work.forEach((site, all) -> rest.put(
-                site, new Work(all.fragments().stream().filter(dropped.negate()).toList(), all.retained())));
+                site,
+                new Work(all.fragments().stream().filter(dropped.negate()).toList(), all.retained(), all.checks())));
         return rest;
     }
 

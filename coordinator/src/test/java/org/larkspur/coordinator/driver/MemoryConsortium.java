@@ -23,6 +23,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
@@ -35,6 +36,10 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ranges.CellWidths;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.RangedRecipe;
 
 /** Lenders and a partner in this process. They compute plainly, hold kept values, and withhold rare cells. */
 final class MemoryConsortium implements Consortium {
@@ -52,6 +57,7 @@ final class MemoryConsortium implements Consortium {
     boolean sharesTables;
     SiteRates rates = SiteRates.ASSUMED;
     int roundTrips;
+    int rangeChecks;
     int mostKept;
     int largestRecipe;
     Predicate<Fragment> refuses = _ -> false;
@@ -160,13 +166,36 @@ final class MemoryConsortium implements Consortium {
     private List<Answer> serve(SiteId site, Work work) {
         Map<Lineage, RowExpr> held = kept.computeIfAbsent(site, _ -> new HashMap<>());
         Map<Lineage, RowExpr> before = Map.copyOf(held);
+        rangeChecks += work.checks().size();
         received.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(work.fragments());
         List<Answer> answers = work.fragments().stream()
-                .map(fragment -> answer(site, fragment, before, held))
+                .map(fragment -> work.checks().stream()
+                                .anyMatch(check -> check.fragment().equals(fragment)
+                                        && !refuses.test(fragment)
+                                        && fails(check, sites.get(site)))
+                        ? Refusal.ROUNDING_DECIDES
+                        : answer(site, fragment, before, held))
                 .toList();
         held.keySet().retainAll(work.retained());
         mostKept = Math.max(mostKept, held.size());
         return answers;
+    }
+
+    private static boolean fails(RangeCheck check, Map<DatasetName, Matrix> data) {
+        RangedRecipe recipe = new RangedRecipe(check);
+        List<Matrix> filters = recipe.cohort().filters().stream()
+                .map(filter -> PlainEvaluator.rows(filter, data))
+                .toList();
+        int[] members = IntStream.range(0, data.get(recipe.cohort().base()).rows())
+                .filter(row -> filters.stream().allMatch(filter -> filter.get(row, 0) != 0))
+                .toArray();
+        CellWidths widths = new CellWidths(check);
+        RangedMatrix[] roots = recipe.roots(members.length, leaf -> {
+            Matrix all = PlainEvaluator.rows(recipe.leaves().get(leaf), data);
+            return Cellwise.tabulate(members.length, all.cols(), (row, col) -> all.get(members[row], col));
+        });
+        widths.add(roots, check.fragment().operands().size(), members.length);
+        return widths.exceed(check.allowance());
     }
 
     private Answer answer(SiteId site, Fragment fragment, Map<Lineage, RowExpr> before, Map<Lineage, RowExpr> held) {

@@ -7,6 +7,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.operator.Discontinuities;
+import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
@@ -97,7 +98,7 @@ final class Constructors {
             }
             return Matrix.scalar(Span.whole(given.number()));
         };
-        return call.graph().compute("as.integer", Central.Type.INTEGER, 1, 1, whole, given);
+        return call.graph().compute("as.integer", Central.Type.INTEGER, 1, 1, RangeRules.cast(false, whole), given);
     }
 
     private static Matrix parse(Call call) {

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.language.operator.Concatenation;
 import org.larkspur.language.operator.Discontinuities;
+import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.syntax.Definition;
@@ -122,6 +123,7 @@ public final class Conversions {
             jumps.atZero(number);
             return Matrix.scalar(number != 0 ? 1 : 0);
         };
-        return graph.compute("cast", type, 1, 1, recipe, scalar).discreteIf(true);
+        return graph.compute("cast", type, 1, 1, RangeRules.cast(type == Central.Type.BOOLEAN, recipe), scalar)
+                .discreteIf(true);
     }
 }

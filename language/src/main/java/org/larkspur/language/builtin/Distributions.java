@@ -13,6 +13,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.operator.Disturbance;
+import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -107,7 +108,8 @@ final class Distributions {
             }
         };
         Central.Type type = target.isScalar() ? Central.Type.DOUBLE : Central.Type.MATRIX;
-        return graph.compute(call.name(), type, target.rows(), target.cols(), recipe, target);
+        return graph.compute(
+                call.name(), type, target.rows(), target.cols(), RangeRules.distribution(call.name(), recipe), target);
     }
 
     private static Tails distribution(Call call, String family) {

@@ -7,6 +7,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.operator.Discontinuities;
+import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Value;
@@ -56,7 +57,12 @@ final class Ordering {
                     : Cellwise.tabulate(target.rows(), target.cols(), (row, col) -> cells.get(sorted[row], col));
         };
         return call.graph()
-                .matrix("order", target.rows(), positions ? 1 : target.cols(), recipe, target)
+                .matrix(
+                        "order",
+                        target.rows(),
+                        positions ? 1 : target.cols(),
+                        RangeRules.order(keys.length == 0 ? 0 : (int) keys[0] - 1, direction < 0, positions, recipe),
+                        target)
                 .discreteIf(positions);
     }
 
@@ -86,7 +92,8 @@ final class Ordering {
             }
             return new Matrix(input.rows(), input.cols(), cells);
         };
-        return call.graph().matrix(call.name(), input.rows(), input.cols(), recipe, input);
+        return call.graph()
+                .matrix(call.name(), input.rows(), input.cols(), RangeRules.running(function, recipe), input);
     }
 
     /** The value at rank ceil(p n). The median of an even number of values is the mean of that and the next. */
@@ -115,6 +122,7 @@ final class Ordering {
             });
         };
         Central.Type type = shares.isScalar() ? Central.Type.DOUBLE : Central.Type.MATRIX;
-        return call.graph().compute(call.name(), type, shares.rows(), shares.cols(), recipe, input, shares);
+        return call.graph()
+                .compute(call.name(), type, shares.rows(), shares.cols(), RangeRules.quantiles(recipe), input, shares);
     }
 }

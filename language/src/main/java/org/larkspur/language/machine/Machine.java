@@ -1,7 +1,9 @@
 package org.larkspur.language.machine;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,7 @@ final class Machine {
     private final List<CallFrame> frames;
     private final List<Value> stack;
     private final BranchHistory history;
+    private final Map<Instruction[], BitSet> loops;
 
     Machine(Program program, Map<String, Object> args, Graph graph) {
         this.program = program;
@@ -45,6 +48,7 @@ final class Machine {
         this.frames = new ArrayList<>(List.of(new CallFrame(program.main())));
         this.stack = new ArrayList<>();
         this.history = new BranchHistory(program.branches());
+        this.loops = new IdentityHashMap<>();
     }
 
     Machine(Machine original) {
@@ -55,6 +59,7 @@ final class Machine {
         frames.replaceAll(CallFrame::copy);
         stack = new ArrayList<>(original.stack);
         history = new BranchHistory(original.history);
+        loops = original.loops;
     }
 
     boolean hasEnded() {
@@ -205,6 +210,23 @@ final class Machine {
 
     int position() {
         return frames.getLast().position;
+    }
+
+    /** Whether the next instruction is in a loop's test or body, or is called from there. */
+    boolean isInLoop() {
+        CallFrame frame = frames.getLast();
+        return loops.computeIfAbsent(frame.routine.code(), Machine::loopsOf).get(frame.position)
+                || (frames.size() > 1 && isCalledFromLoop());
+    }
+
+    private static BitSet loopsOf(Instruction[] code) {
+        BitSet inLoop = new BitSet();
+        for (int at = 0; at < code.length; at++) {
+            if (code[at] instanceof Instruction.Repeat loop) {
+                inLoop.set(loop.target(), at + 1);
+            }
+        }
+        return inLoop;
     }
 
     boolean isCalledFromLoop() {

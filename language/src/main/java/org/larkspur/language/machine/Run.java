@@ -99,7 +99,7 @@ sealed class Run implements Execution permits RehearsedRun {
                 return sweep.startTrip();
             }
             if (guesses.isEmpty() && machine.hasEnded()) {
-                return graph.effects().finish();
+                return graph.finish();
             }
         }
     }
@@ -156,6 +156,9 @@ sealed class Run implements Execution permits RehearsedRun {
                 atBackEdge = machine.next() instanceof Instruction.Repeat loop
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 graph.at(machine.line());
+                graph.ranges()
+                        .ifPresent(
+                                ranges -> ranges.at(machine.isInLoop(), machine.next() instanceof Instruction.Repeat));
                 graph.meter().instruction();
                 if (machine.next() instanceof Instruction.Branch branch) {
                     take(branch);
@@ -178,6 +181,7 @@ sealed class Run implements Execution permits RehearsedRun {
 
     private void take(Instruction.Branch branch) {
         Central condition = machine.condition();
+        graph.decides(condition, "a branch", range -> range.holds(0));
         boolean outcome = decide(branch, condition);
         if (branch.role() == Instruction.Role.TESTS_LOOP) {
             graph.sizes().tested(branch.id(), condition.cells(), outcome, machine.line());

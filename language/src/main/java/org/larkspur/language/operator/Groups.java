@@ -208,7 +208,7 @@ public final class Groups {
             jumps.atWholes(columns[1].matrix().values());
             return count(columns, longest, (int) height, (int) width);
         };
-        return graph.matrix(NAME, height, width, recipe, columns);
+        return graph.matrix(NAME, height, width, RangeRules.table(recipe), columns);
     }
 
     private static Matrix count(Central[] columns, Central longest, int rows, int cols) {

@@ -145,6 +145,6 @@ public final class MatrixProduct {
             graph.rounding().passes(line, NAME, product);
             return Disturbance.product(graph.rounding(), left.matrix(), right.matrix(), product);
         };
-        return graph.matrix(NAME, left.rows(), right.cols(), recipe, left, right);
+        return graph.matrix(NAME, left.rows(), right.cols(), RangeRules.product(recipe), left, right);
     }
 }

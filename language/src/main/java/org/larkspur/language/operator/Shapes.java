@@ -100,7 +100,8 @@ public final class Shapes {
             }
             return Matrix.scalar(Span.whole(Math.abs(last.number() - 1)) + 1);
         };
-        return graph.compute("nrow", Central.Type.INTEGER, 1, 1, recipe, last).discreteIf(true);
+        return graph.compute("nrow", Central.Type.INTEGER, 1, 1, RangeRules.cast(false, recipe), last)
+                .discreteIf(true);
     }
 
     /** What a reduction over a constant matrix's rows gives, or {@code ofNone} in each cell if it turns out to have none. */

@@ -54,7 +54,7 @@ public final class Slices {
                 "[",
                 down.length(),
                 across.length(),
-                () -> Cellwise.tabulate(down.length(), across.length(), cell),
+                RangeRules.slice(down, across, () -> Cellwise.tabulate(down.length(), across.length(), cell)),
                 source);
     }
 
@@ -136,6 +136,7 @@ public final class Slices {
                 && graph.datasets() instanceof Datasets.Federated)) {
             return Optional.empty();
         }
+        Stream.of(first, last).forEach(bound -> graph.decides(bound, "an index", Span::straddlesWhole));
         List<SiteId> sites = set.base().sitesSpanning(Span.whole(first.number()) - 1, Span.whole(last.number()));
         if (sites.isEmpty() || sites.equals(set.base().sites())) {
             return Optional.empty();

@@ -41,8 +41,13 @@ public sealed interface Span {
         double number = graph.need(value).get(0, 0);
         if (value.type() != Central.Type.INTEGER) {
             Discontinuities.at(graph, value).atWholes(number);
+            graph.decides(value, "an index or a size", Span::straddlesWhole);
         }
         return whole(number);
+    }
+
+    static boolean straddlesWhole(org.larkspur.kernels.ranges.Range range) {
+        return Math.floor(range.low()) != Math.floor(range.high());
     }
 
     /** Rounds down, even from just below a whole number, as SystemDS does. */

@@ -128,6 +128,14 @@ public final class Effects {
         written.forEach(output -> output.value.visit(visitor));
     }
 
+    Central lastWritten(String name) {
+        return written.reversed().stream()
+                .filter(output -> output.name.equals(name))
+                .findFirst()
+                .orElseThrow()
+                .value;
+    }
+
     /** What is not known, as in a rehearsal, is left out. The last write to a name wins. */
     public Progress.Finished finish() {
         Map<String, Progress.Output> outputs = new LinkedHashMap<>();

@@ -57,6 +57,7 @@ public final class Footprint implements Consumer<Lazy<?>> {
                 Collections.addAll(open, node.inputs);
             } else if (node.isKnown()) {
                 hold(node.value, node.line);
+                cells += node.track != null && seen.add(node.track) ? node.track.cells() : 0;
             }
         }
     }

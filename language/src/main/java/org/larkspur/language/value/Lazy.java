@@ -65,6 +65,9 @@ public final class Lazy<T> {
 
     int sweep;
 
+    /** Only in a run that carries ranges. */
+    RangeTracker.Track track;
+
     /** The verdicts on which a recipe for the sites is right. Its aggregates are asked beside them, and then wait for them. */
     Lazy<?>[] conditions = NO_INPUTS;
 

@@ -90,6 +90,10 @@ public final class Lowering {
         return new LiveValue(line, materialization.at(line), cohort -> rules.apply(stages, cohort, value));
     }
 
+    public SiteGroups groups() {
+        return groups;
+    }
+
     public boolean canConfirm(Bound premise) {
         return rules.canConfirm(premise);
     }

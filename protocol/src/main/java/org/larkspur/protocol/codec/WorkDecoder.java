@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.protocol.Wire;
@@ -43,7 +44,13 @@ public final class WorkDecoder {
         work.getFragmentsList().forEach(fragment -> fragments.add(Fragments.decode(fragment, earlier)));
         Set<Lineage> retained = new HashSet<>();
         work.getRetainedList().forEach(kept -> retained.add(Identifiers.decode(kept)));
-        return new Work(fragments, retained);
+        require(work.getChecksCount() <= RangeCheck.MOST_IN_A_STEP, "too many checks");
+        return new Work(
+                fragments,
+                retained,
+                work.getChecksList().stream()
+                        .map(check -> RangeChecks.decode(check, fragments))
+                        .toList());
     }
 
     /**

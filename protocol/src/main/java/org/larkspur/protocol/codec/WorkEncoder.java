@@ -40,6 +40,7 @@ public final class WorkEncoder {
     /** By identity, because a fragment that keeps or recalls a value equals one that does not. */
     private static boolean same(Work one, Work other) {
         return one.retained().equals(other.retained())
+                && one.checks().equals(other.checks())
                 && one.fragments().size() == other.fragments().size()
                 && IntStream.range(0, one.fragments().size())
                         .allMatch(
@@ -62,6 +63,7 @@ public final class WorkEncoder {
             RowExpr.inputsFirst(roots, dictionaryEntries::containsKey).forEach(this::positionOf);
             work.fragments().forEach(fragment -> wire.addFragments(Fragments.encode(fragment, this::positionOf)));
             work.retained().stream().sorted().forEach(kept -> wire.addRetained(Identifiers.encode(kept)));
+            work.checks().forEach(check -> wire.addChecks(RangeChecks.encode(check, work.fragments())));
             return new EncodedWork(wire.build(), used);
         }
 

@@ -1,6 +1,7 @@
 package org.larkspur.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.protocol.codec.Steps.ALL;
 import static org.larkspur.protocol.codec.Steps.X;
@@ -16,6 +17,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
@@ -31,6 +33,25 @@ class WorkCodecTest {
             assertThat(link.carry(encoder, work)).isEqualTo(work);
             assertThat(link.last().getTerm()).isEqualTo(7);
         }
+    }
+
+    @Test
+    void aCheckOfRangesArrivesWithItsFragmentAndMustFitIt() {
+        Work plain = sums(X.zip(BinaryOp.GREATER, RowExpr.constant(1)));
+        Fragment sum = plain.fragments().getFirst();
+        List<RangeCheck.Step> steps = List.of(
+                new RangeCheck.Step(List.of(), RangeCheck.Step.EXACT),
+                new RangeCheck.Step(List.of(), Matrix.column(0.9, 1.1)),
+                new RangeCheck.Step(List.of(0, 1), RangeCheck.Step.EXACT));
+        Work work = new Work(
+                plain.fragments(),
+                Set.of(),
+                List.of(new RangeCheck(sum, RangeCheck.Scope.FULL, steps, List.of(2), Matrix.scalar(3))));
+        for (int round = 0; round < 3; round++) {
+            assertThat(link.carry(encoder, work)).isEqualTo(work);
+        }
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new RangeCheck(sum, RangeCheck.Scope.KINK, steps, List.of(1), Matrix.scalar(3)));
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -89,21 +90,23 @@ public final class Evaluator implements AutoCloseable {
                 .toList();
         Verdict[] verdicts = new Verdict[inspections.size()];
         PlanQueue plans = new PlanQueue(planBytes, () -> request.cancelled() || closed);
-        return start(request, work.fragments(), inspections, verdicts, plans).handle((_, failure) -> {
-            Set<KeptName> cleared = new HashSet<>();
-            for (int i = 0; i < verdicts.length; i++) {
-                if (verdicts[i] == null) {
-                    verdicts[i] = Declined.verdictOf(failure);
-                } else if (verdicts[i] instanceof Cleared) {
-                    cleared.addAll(inspections.get(i).keeps());
-                }
-            }
-            request.drafts().settle(cleared, work.retained());
-            if (request.cancelled() || closed) {
-                throw new CancellationException();
-            }
-            return List.of(verdicts);
-        });
+        return start(request, work.fragments(), inspections, verdicts, plans)
+                .thenCompose(_ -> checkRanges(request, work, verdicts, planBytes))
+                .handle((_, failure) -> {
+                    Set<KeptName> cleared = new HashSet<>();
+                    for (int i = 0; i < verdicts.length; i++) {
+                        if (verdicts[i] == null) {
+                            verdicts[i] = Declined.verdictOf(failure);
+                        } else if (verdicts[i] instanceof Cleared) {
+                            cleared.addAll(inspections.get(i).keeps());
+                        }
+                    }
+                    request.drafts().settle(cleared, work.retained());
+                    if (request.cancelled() || closed) {
+                        throw new CancellationException();
+                    }
+                    return List.of(verdicts);
+                });
     }
 
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
@@ -160,6 +163,25 @@ public final class Evaluator implements AutoCloseable {
         Verdict verdict = Declined.verdictOf(failure);
         indices.forEach(i -> verdicts[i] = verdict);
         return null;
+    }
+
+    /** Only what the gate has cleared is checked, and a check can do nothing but turn that into a refusal. */
+    private CompletableFuture<Void> checkRanges(Request request, Work work, Verdict[] verdicts, long planBytes) {
+        if (work.checks().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        PlanQueue plans = new PlanQueue(planBytes, () -> request.cancelled() || closed);
+        List<CompletableFuture<?>> running = new ArrayList<>();
+        for (RangeCheck check : work.checks()) {
+            int index = work.fragments().indexOf(check.fragment());
+            if (verdicts[index] instanceof Cleared) {
+                running.add(plans.add(List.of(check.fragment()), () -> RangeConsumer.run(passes, request, check))
+                        .exceptionally(failure -> decline(List.of(index), failure, verdicts)));
+            }
+        }
+        CompletableFuture<Void> over = CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
+        plans.run();
+        return over;
     }
 
     private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {

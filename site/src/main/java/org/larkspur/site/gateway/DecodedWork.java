@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
@@ -64,7 +65,8 @@ record DecodedWork(
         long bytes = BYTES_OF_A_STEP
                 + (long) COPIES_OF_THE_WIRE * wireBytes
                 + (long) BYTES_OF_A_NODE * nodes.size()
-                + BYTES_OF_A_CELL * ownCells;
+                + BYTES_OF_A_CELL * ownCells
+                + work.checks().stream().mapToLong(DecodedWork::bytesOf).sum();
         long keptColumns = 0;
         boolean recalls = false;
         for (RowExpr node : nodes) {
@@ -73,6 +75,15 @@ record DecodedWork(
         }
         long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
         return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, keptColumns, recalls);
+    }
+
+    /** Its steps, and a third copy of their ranges, which is cut into rows for the pass. */
+    private static long bytesOf(RangeCheck check) {
+        return check.steps().stream()
+                .mapToLong(step -> BYTES_OF_A_NODE
+                        + (long) Double.BYTES
+                                * (step.inputs().size() + step.ends().values().length))
+                .sum();
     }
 
     /** A carried value and its successor are both held during a step. A filter may leave them far fewer rows. */

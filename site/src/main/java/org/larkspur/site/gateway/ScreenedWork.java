@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.policy.Approvals;
@@ -22,12 +23,12 @@ record ScreenedWork(Work admitted, List<Optional<Verdict>> objections) {
         List<Fragment> admitted = new ArrayList<>();
         List<Optional<Verdict>> objections = new ArrayList<>();
         for (Fragment fragment : work.fragments()) {
-            objections.add(approvals.objectionTo(subject, fragment));
+            objections.add(approvals.objectionTo(subject, fragment, RangeCheck.rangedIn(fragment, work.checks())));
             if (objections.getLast().isEmpty()) {
                 admitted.add(fragment);
             }
         }
-        return new ScreenedWork(new Work(admitted, work.retained()), objections);
+        return new ScreenedWork(new Work(admitted, work.retained(), work.checks()), objections);
     }
 
     /** The verdicts on the whole work, given those on what was admitted. */

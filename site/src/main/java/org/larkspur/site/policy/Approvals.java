@@ -6,10 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.disk.JsonFile;
 
@@ -45,11 +47,17 @@ public final class Approvals {
      * @return nothing if the fragment may run
      */
     public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment) {
+        return objectionTo(subject, fragment, Set.of());
+    }
+
+    /** @param mustBeOpen steps of the fragment whose broadcast values an approval must leave open */
+    public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment, Set<RowExpr> mustBeOpen) {
         if (everything) {
             return Optional.empty();
         }
-        ApprovedShapes.Fit best =
-                subject.map(bySubject::get).map(shapes -> shapes.fit(fragment)).orElse(ApprovedShapes.Fit.NONE);
+        ApprovedShapes.Fit best = subject.map(bySubject::get)
+                .map(shapes -> shapes.fit(fragment, mustBeOpen))
+                .orElse(ApprovedShapes.Fit.NONE);
         return switch (best) {
             case APPROVED -> Optional.empty();
             case UNKNOWN -> Optional.of(new Verdict.Forgotten());

@@ -46,7 +46,7 @@ final class ApprovedShapes {
         aggregates = approval.aggregates().stream().collect(Collectors.groupingBy(Approval.Aggregate::kind));
     }
 
-    synchronized Fit fit(Fragment fragment) {
+    synchronized Fit fit(Fragment fragment, Set<RowExpr> mustBeOpen) {
         // By identity, since a recall may claim any lineage.
         Map<RowExpr, Set<Integer>> values = new IdentityHashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(fragment.roots())) {
@@ -54,7 +54,7 @@ final class ApprovedShapes {
             Set<Integer> found = switch (node.op()) {
                 case RowOp.Recall _ -> kept.find(node.lineage()).orElse(null);
                 case RowOp.Keep _ -> kept.keep(node.lineage(), inputs.getFirst());
-                default -> valuesMadeBy(node.op(), inputs);
+                default -> valuesMadeBy(node.op(), inputs, mustBeOpen.contains(node));
             };
             if (found == null) {
                 return Fit.UNKNOWN;
@@ -72,10 +72,12 @@ final class ApprovedShapes {
     }
 
     /** Every value of the approval that this node could be. */
-    private Set<Integer> valuesMadeBy(RowOp op, List<Set<Integer>> inputs) {
-        List<String> operators = CanonicalText.broadcastOf(op).isPresent()
-                ? List.of(CanonicalText.of(op, true), CanonicalText.of(op, false))
-                : List.of(CanonicalText.of(op, true));
+    private Set<Integer> valuesMadeBy(RowOp op, List<Set<Integer>> inputs, boolean mustBeOpen) {
+        List<String> operators = mustBeOpen
+                ? List.of(CanonicalText.of(op, false))
+                : CanonicalText.broadcastOf(op).isPresent()
+                        ? List.of(CanonicalText.of(op, true), CanonicalText.of(op, false))
+                        : List.of(CanonicalText.of(op, true));
         Set<Integer> values = new HashSet<>();
         for (String operator : operators) {
             for (int first : inputs.isEmpty() ? Set.of(NO_INPUT) : inputs.getFirst()) {

@@ -18,6 +18,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -97,6 +98,14 @@ public final class Lender implements AutoCloseable {
 
     public Verdict ask(Fragment fragment) {
         return submit(ATTEMPT, Set.of(), fragment).join().getFirst();
+    }
+
+    public Verdict ask(RangeCheck check) {
+        Work work = new Work(List.of(check.fragment()), Set.of(), List.of(check));
+        return evaluator
+                .evaluate(ATTEMPT, new AnalystId("analyst"), snapshot, THRESHOLD, work)
+                .join()
+                .getFirst();
     }
 
     /** Makes the site scan again for the plain sums that it would otherwise remember. All its other knowledge stays. */

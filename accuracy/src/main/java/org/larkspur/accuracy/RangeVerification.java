@@ -1,0 +1,222 @@
+package org.larkspur.accuracy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.ClaimedRanges;
+import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
+import org.larkspur.accuracy.ranges.WantedCheck;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Execution;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.value.MemoryAccount;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+
+/**
+ * Refuses a result on which the perturbed runs have agreed by luck. It replays the script from its own aggregates, with a
+ * range beside every value, and then has the sites check in one round trip the recipes that may have a kink. A
+ * result that the runs have refused by bad luck is returned, if the ranges prove it.
+ */
+final class RangeVerification {
+    private static final int TRIES_AT_A_PROOF = 6;
+
+    private final Function<Rounding, PlannedRun> start;
+    private final ReplySource source;
+    private final AggregateHistory history = new AggregateHistory();
+    private PlannedRun own;
+
+    /** Leaves every value as it is. */
+    private record Ranged(Optional<RangeObserver> ranges) implements Rounding {
+        @Override
+        public double disturb(double value, double magnitude) {
+            return value;
+        }
+
+        @Override
+        public boolean isExact() {
+            return true;
+        }
+    }
+
+    RangeVerification(Function<Rounding, PlannedRun> start, ReplySource source) {
+        this.start = start;
+        this.source = source;
+    }
+
+    /** Starts a run whose aggregates are noted. The script's own must be started before its perturbed runs. */
+    PlannedRun start(Rounding rounding) {
+        PlannedRun run = start.apply(rounding);
+        if (rounding.isExact()) {
+            own = run;
+            return run.through(history.ofOwnRun());
+        }
+        return rounding instanceof CentralRounding centre && centre.followsTheScript()
+                ? run.through(history.ofPerturbedRun(centre.amplification()))
+                : run;
+    }
+
+    /** The source, by way of which the noted aggregates count as the job's memory. */
+    List<Combined> answer(Round round) throws InterruptedException {
+        MemoryAccount.current().hold(this, history.cells());
+        return source.answer(round);
+    }
+
+    /** The verdict on the runs that were started last, unless the ranges refute it, or prove the result after all. */
+    AccuracyVerdict review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
+        AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
+                ? refutation(tolerance).orElse(verdict)
+                : verdict;
+        reviewed =
+                reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance).orElse(reviewed) : reviewed;
+        MemoryAccount.current().hold(this, 0);
+        return reviewed;
+    }
+
+    private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
+        Set<Lineage> refuted = new HashSet<>();
+        Optional<AccuracyVerdict> first = refutation(tolerance, Set.of(), refuted);
+        return first.isEmpty() || refuted.isEmpty() ? first : refutation(tolerance, Set.copyOf(refuted), refuted);
+    }
+
+    /** @param refuted gains the aggregates whose checks the sites refuse */
+    private Optional<AccuracyVerdict> refutation(double tolerance, Set<Lineage> widened, Set<Lineage> refuted)
+            throws InterruptedException {
+        try {
+            MeasuredRanges hopeful = new MeasuredRanges(history, tolerance, widened, _ -> Finding.CONFIRMED);
+            List<WantedCheck> wanted = replay(hopeful).isPresent() ? hopeful.wanted() : List.of();
+            Map<Lineage, Reply> replies = ask(wanted);
+            Function<Lineage, Finding> findings = check -> findingOf(replies.get(check));
+            List<RangeCheck> open = wanted.stream()
+                    .map(WantedCheck::check)
+                    .filter(check -> findings.apply(check.lineage()) != Finding.CONFIRMED)
+                    .toList();
+            open.stream()
+                    .filter(check -> findings.apply(check.lineage()) == Finding.REFUTED)
+                    .forEach(check -> refuted.add(check.fragment().lineage()));
+            if (!open.isEmpty()) {
+                replay(new MeasuredRanges(history, tolerance, widened, findings));
+            }
+            return Optional.empty();
+        } catch (LarkspurException failure) {
+            return Optional.of(new AccuracyVerdict.Unstable(ifRounding(failure), own.reordered()));
+        }
+    }
+
+    private Optional<AccuracyVerdict> proof(double tolerance) throws InterruptedException {
+        Map<Lineage, Integer> levels = new HashMap<>();
+        for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
+            ClaimedRanges claims = new ClaimedRanges(history, tolerance, Map.copyOf(levels));
+            Optional<Progress.Finished> result;
+            try {
+                result = replay(claims);
+            } catch (LarkspurException failure) {
+                LarkspurException _ = ifRounding(failure);
+                return Optional.empty();
+            }
+            List<WantedCheck> wanted = result.isPresent() ? claims.wanted() : List.of();
+            Map<Lineage, Reply> replies = ask(wanted);
+            Set<Lineage> failed = new HashSet<>();
+            for (WantedCheck one : wanted) {
+                Reply reply = replies.get(one.check().lineage());
+                if (findingOf(reply) == Finding.UNKNOWN) {
+                    return Optional.empty();
+                } else if (!(reply instanceof Reply.Value(Matrix cells) && claims.agrees(one.check(), cells))) {
+                    failed.add(one.check().fragment().lineage());
+                }
+            }
+            if (failed.isEmpty()) {
+                return result.map(finished -> new AccuracyVerdict.Vouched(finished, claims.errors()));
+            }
+            failed.forEach(aggregate -> levels.merge(aggregate, 1, Integer::sum));
+            if (Collections.max(levels.values()) > ClaimedRanges.WIDEST_LEVEL) {
+                break;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static LarkspurException ifRounding(LarkspurException failure) {
+        if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
+            throw failure;
+        }
+        return failure;
+    }
+
+    /** Empty if it does not get to the end, since the history is full, or the ranges take it over a run's limits. */
+    private Optional<Progress.Finished> replay(RangeObserver ranges) {
+        Execution execution = start.apply(new Ranged(Optional.of(ranges))).unplanned();
+        try {
+            while (true) {
+                switch (execution.advance()) {
+                    case Progress.Finished finished -> {
+                        return Optional.of(finished);
+                    }
+                    case Progress.Waiting(List<Demand> demands) -> {
+                        if (!demands.stream().allMatch(history::settle)) {
+                            return Optional.empty();
+                        }
+                    }
+                }
+            }
+        } catch (LarkspurException failure) {
+            if (failure.code() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** The reply to each check, by its lineage. One that spans groups of sites has none. */
+    private Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
+        Map<Lineage, Question> questions = new LinkedHashMap<>();
+        Map<Lineage, List<Lineage>> asked = new HashMap<>();
+        for (WantedCheck one : wanted) {
+            own.asWritten(one.line(), one.check().fragment()).ifPresent(plain -> {
+                List<RangeCheck> checks = new ArrayList<>(
+                        questions.getOrDefault(plain.lineage(), plain).checks());
+                checks.add(one.check().forEachOf(plain.sites().size(), plain.fragment()));
+                questions.put(plain.lineage(), new Question(plain.fragment(), plain.sites(), plain.origin(), checks));
+                asked.computeIfAbsent(plain.lineage(), _ -> new ArrayList<>())
+                        .add(one.check().lineage());
+            });
+        }
+        List<Round.Request> requests = questions.values().stream()
+                .map(question -> new Round.Request(question, Asker.PROBE))
+                .toList();
+        List<Combined> answers = requests.isEmpty() ? List.of() : source.answer(new Round(requests, List::of));
+        Map<Lineage, Reply> replies = new HashMap<>();
+        for (int i = 0; i < answers.size(); i++) {
+            Reply reply = answers.get(i).reply();
+            asked.get(requests.get(i).question().fragment().lineage()).forEach(check -> replies.put(check, reply));
+        }
+        return replies;
+    }
+
+    /** @param reply null if the check was not asked */
+    private static Finding findingOf(Reply reply) {
+        if (reply instanceof Reply.Refused(LarkspurException reason)
+                && reason.code() == Refusal.ROUNDING_DECIDES.code()) {
+            return Finding.REFUTED;
+        }
+        return reply instanceof Reply.Value ? Finding.CONFIRMED : Finding.UNKNOWN;
+    }
+}

@@ -1,0 +1,212 @@
+package org.larkspur.accuracy.ranges;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.language.Demand;
+
+/** The aggregates of the script's own run, as it wrote them, and how far the perturbed runs' were from each. */
+public final class AggregateHistory {
+    private static final long MOST_CELLS = 1 << 22;
+    private static final int CELLS_OF_AN_ENTRY = 24;
+
+    /** Later turns of a loop are not compared, since the runs may be out of step by then. */
+    private static final int TURNS_COMPARED = 32;
+
+    private static final int DEPTH_COMPARED = 5;
+    private static final int INPUTS_COMPARED = 3;
+
+    /** Two runs' values that are nearer than this are of the same aggregate. */
+    private static final double SAME_VALUE = 1e-6;
+
+    private final Map<Lineage, Entry> entries = new HashMap<>();
+    private final Map<Kind, List<Entry>> turns = new HashMap<>();
+    private long cells;
+
+    /** What the same aggregate has in common in all runs, and in all turns of a loop. */
+    record Kind(int line, int rows, int cols, int steps) {
+        static Kind of(int line, Fragment aggregate) {
+            int steps = 31 * stepsOf(aggregate.operands(), DEPTH_COMPARED)
+                    + aggregate.cohort().filters().size();
+            int direction = aggregate instanceof Fragment.Extremes extremes ? (extremes.greatest() ? 1 : 2) : 0;
+            return new Kind(line, aggregate.resultRows(), aggregate.resultCols(), 3 * steps + direction);
+        }
+
+        private static int stepsOf(List<RowExpr> values, int depth) {
+            int hash = values.size();
+            for (int i = 0; depth > 0 && i < Math.min(values.size(), INPUTS_COMPARED); i++) {
+                RowOp op = values.get(i).op();
+                int own = switch (op) {
+                    case RowOp.Constant _, RowOp.Product _ -> values.get(i).cols();
+                    case RowOp.Select(int[] columns) -> Arrays.hashCode(columns);
+                    default -> op.hashCode();
+                };
+                hash = 31 * (31 * hash + own) + stepsOf(values.get(i).inputs(), depth - 1);
+            }
+            return hash;
+        }
+    }
+
+    /** One aggregate. */
+    static final class Entry {
+        private Matrix answer;
+        private LarkspurException refusal;
+
+        /** For each cell, the furthest that a run was from it, for errors of their real size. Null if none was compared. */
+        private double[] moved;
+
+        /** The cells that some run had negative. */
+        private final BitSet negative = new BitSet(0);
+
+        Matrix answer() {
+            return answer;
+        }
+
+        double moved(int cell) {
+            return moved == null ? 0 : moved[cell];
+        }
+
+        boolean wasNegative(int cell) {
+            return answer.values()[cell] < 0 || negative.get(cell);
+        }
+
+        private void compare(Matrix other, double amplification) {
+            double[] own = answer.values();
+            moved = moved == null ? new double[own.length] : moved;
+
+            for (int cell = 0; cell < own.length; cell++) {
+                double theirs = other.values()[cell];
+                double apart = Double.compare(own[cell], theirs) == 0 ? 0 : Math.abs(own[cell] - theirs);
+                moved[cell] =
+                        Math.max(moved[cell], Double.isNaN(apart) ? Double.POSITIVE_INFINITY : apart / amplification);
+                if (theirs < 0) {
+                    negative.set(cell);
+                }
+            }
+        }
+
+        private boolean isNear(Matrix other) {
+            double apart = 0;
+            double size = 0;
+            for (int cell = 0; answer != null && cell < answer.values().length; cell++) {
+                double gap = Math.abs(answer.values()[cell] - other.values()[cell]);
+                apart += Double.isNaN(gap) ? 0 : gap;
+                size += Double.isFinite(other.values()[cell]) ? Math.abs(other.values()[cell]) : 0;
+            }
+            return answer != null && apart <= SAME_VALUE * size;
+        }
+    }
+
+    /** The listener for the script's own run. What earlier runs left is forgotten. */
+    public UnaryOperator<Demand> ofOwnRun() {
+        entries.clear();
+        turns.clear();
+        cells = 0;
+        return demand -> {
+            Fragment aggregate = demand.fragment();
+            if (cells > MOST_CELLS) {
+                return demand;
+            }
+            long size = (long) aggregate.resultRows() * aggregate.resultCols();
+            Entry entry = new Entry();
+            entries.putIfAbsent(aggregate.lineage(), entry);
+            List<Entry> earlier = turns.computeIfAbsent(Kind.of(demand.line(), aggregate), _ -> new ArrayList<>());
+            // The values of a large aggregate take more room than comparing its later turns is worth.
+            boolean compared =
+                    earlier.isEmpty() || (earlier.size() < TURNS_COMPARED && size * TURNS_COMPARED < MOST_CELLS / 8);
+            if (compared) {
+                earlier.add(entry);
+            }
+            cells += CELLS_OF_AN_ENTRY + (compared ? 2 * size : size);
+            return new Heard(demand, answer -> entry.answer = answer, refusal -> entry.refusal = refusal);
+        };
+    }
+
+    /** @param amplification how many times real rounding errors the run is given */
+    public UnaryOperator<Demand> ofPerturbedRun(double amplification) {
+        Map<Kind, Integer> counts = new HashMap<>();
+        return demand -> {
+            Kind kind = Kind.of(demand.line(), demand.fragment());
+            int turn = counts.merge(kind, 1, Integer::sum) - 1;
+            return new Heard(
+                    demand,
+                    answer -> counterpart(kind, turn, answer).ifPresent(entry -> entry.compare(answer, amplification)),
+                    _ -> {});
+        };
+    }
+
+    /** That of the same turn, unless its value shows it to be another's. A run asks only once what it finds to be equal. */
+    private Optional<Entry> counterpart(Kind kind, int turn, Matrix answer) {
+        List<Entry> own = turns.getOrDefault(kind, List.of());
+        if (turn >= own.size() || own.get(turn).answer == null) {
+            return Optional.empty();
+        }
+        return own.get(turn).isNear(answer)
+                ? Optional.of(own.get(turn))
+                : own.stream().filter(entry -> entry.isNear(answer)).findFirst().or(() -> Optional.of(own.get(turn)));
+    }
+
+    /** Its memory, in doubles. */
+    public long cells() {
+        return cells;
+    }
+
+    /** Settles the demand as the script's own run had it settled. Returns false if that is not known. */
+    public boolean settle(Demand demand) {
+        Entry entry = entries.get(demand.fragment().lineage());
+        if (entry != null && entry.refusal != null) {
+            demand.refuse(entry.refusal);
+        } else if (entry != null && entry.answer != null) {
+            demand.supply(entry.answer);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    Entry entryOf(Fragment aggregate) {
+        return entries.get(aggregate.lineage());
+    }
+
+    private record Heard(Demand demand, Consumer<Matrix> answered, Consumer<LarkspurException> refused)
+            implements Demand {
+        @Override
+        public Fragment fragment() {
+            return demand.fragment();
+        }
+
+        @Override
+        public int line() {
+            return demand.line();
+        }
+
+        @Override
+        public boolean speculative() {
+            return demand.speculative();
+        }
+
+        @Override
+        public void supply(Matrix value) {
+            demand.supply(value);
+            answered.accept(value);
+        }
+
+        @Override
+        public void refuse(LarkspurException reason) {
+            demand.refuse(reason);
+            refused.accept(reason);
+        }
+    }
+}

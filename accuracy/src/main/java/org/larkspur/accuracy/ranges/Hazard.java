@@ -1,0 +1,89 @@
+package org.larkspur.accuracy.ranges;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.ranges.Range;
+
+/** The worst that a recipe does to a rounded value, as far as can be told without its rows. */
+enum Hazard {
+    /** Sums and products, whose errors the perturbed runs measure well. */
+    NONE,
+    /** A curved function, which is harmless unless its argument is near a pole or an edge, or has hardly a digit. */
+    CURVE,
+    /** A jump or a clamp. */
+    JUMP,
+    /** A broadcast value has a kink already, wide enough to matter. */
+    KINK;
+
+    private static final double NEGLIGIBLE = 0x1p-36;
+
+    static Hazard of(RangeCheck check) {
+        List<RowExpr> nodes = check.nodes();
+        boolean[] rounded = check.rounded();
+        int operands = check.fragment().operands().size();
+        Hazard worst = check.roots().stream().skip(operands).anyMatch(filter -> rounded[filter]) ? JUMP : NONE;
+        for (int at = 0; at < nodes.size(); at++) {
+            Hazard own = ofStep(check, nodes, rounded, at);
+            worst = own.compareTo(worst) > 0 ? own : worst;
+        }
+        return worst;
+    }
+
+    private static Hazard ofStep(RangeCheck check, List<RowExpr> nodes, boolean[] rounded, int at) {
+        RangeCheck.Step step = check.steps().get(at);
+        if (step.ends().rows() == 4) {
+            return isWide(step.ends()) ? KINK : CURVE;
+        } else if (step.inputs().stream().noneMatch(input -> rounded[input])) {
+            return NONE;
+        }
+        return switch (nodes.get(at).op()) {
+            case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> NONE;
+            case RowOp.Unary(UnaryOp function) ->
+                function.isTranscendental() || function == UnaryOp.SQRT ? CURVE : JUMP;
+            case RowOp.Binary(BinaryOp function) ->
+                switch (function) {
+                    case ADD, SUBTRACT, MULTIPLY -> NONE;
+                    case POWER ->
+                        RangeCheck.isSquare(nodes.get(at))
+                                        && !rounded[step.inputs().getLast()]
+                                ? NONE
+                                : CURVE;
+                    case DIVIDE ->
+                        mayBeNoise(check, nodes, rounded, step.inputs().getLast()) ? CURVE : NONE;
+                    default -> JUMP;
+                };
+            case RowOp.Choose _ -> rounded[step.inputs().getFirst()] ? JUMP : NONE;
+            case RowOp.Fold(RowFold function) -> function == RowFold.SUM || function == RowFold.PRODUCT ? NONE : JUMP;
+            default -> NONE;
+        };
+    }
+
+    /** Or zero, for an exact divisor: it makes a pole of a dividend that is noise. */
+    private static boolean mayBeNoise(RangeCheck check, List<RowExpr> nodes, boolean[] rounded, int divisor) {
+        if (!(nodes.get(divisor).op() instanceof RowOp.Constant(Matrix row))) {
+            return true;
+        }
+        Matrix ends = check.steps().get(divisor).ends();
+        return IntStream.range(0, row.cols())
+                .anyMatch(cell -> row.get(0, cell) == 0
+                        || (rounded[divisor] && new Range(ends.get(0, cell), ends.get(1, cell)).isNoise()));
+    }
+
+    private static boolean isWide(Matrix ends) {
+        double widest = 0;
+        double largest = 0;
+        for (int cell = 0; cell < ends.cols(); cell++) {
+            Range kink = new Range(ends.get(2, cell), ends.get(3, cell));
+            widest = Math.max(widest, kink.width());
+            largest = Double.isFinite(kink.size()) ? Math.max(largest, kink.size()) : largest;
+        }
+        return widest > NEGLIGIBLE * largest;
+    }
+}

@@ -1,0 +1,179 @@
+package org.larkspur.algebra.fragment;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Asks a site to refuse a fragment that its gate has cleared, if rounding within its rows could move a cell too far.
+ * The fragment stays as it is. The steps only unfold its recipe, since a literal and a rounded value
+ * with the same bits have one lineage, and different ranges.
+ *
+ * @param steps each after its inputs
+ * @param roots the step of each of the fragment's {@link Fragment#roots}
+ * @param allowance how far each cell may move, or one number for all of them
+ */
+public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<Integer> roots, Matrix allowance) {
+    public static final int MOST_STEPS = 1024;
+
+    /** The allowance of a cell that is not finite. It is so in every engine, unless some row's range is unbounded or a sum overflows. */
+    public static final double ANY_FINITE_WIDTH = 1e280;
+
+    /** Each costs a site a slow pass. */
+    public static final int MOST_IN_A_STEP = 128;
+
+    /** Which of a cell's ranges must be within the allowance. */
+    public enum Scope {
+        /** What comes through jumps, poles and clamps. */
+        KINK,
+        /** All of it, with the rounding of the sum over the rows. */
+        FULL
+    }
+
+    /**
+     * @param ends for a broadcast value that was rounded, a row each for its cells' least and greatest values, and perhaps
+     *     two more for their kinks. Otherwise it has no rows.
+     */
+    public record Step(List<Integer> inputs, Matrix ends) {
+        public static final Matrix EXACT = new Matrix(0, 0, new double[0]);
+
+        public boolean isRanged() {
+            return ends.rows() > 0;
+        }
+    }
+
+    /** @throws IllegalArgumentException if the steps are not those of the fragment */
+    public RangeCheck {
+        require(!(fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct));
+        require(allowance.values().length == 1
+                || (allowance.rows() == fragment.resultRows() && allowance.cols() == fragment.resultCols()));
+        List<RowExpr> _ = nodesOf(fragment, steps, roots);
+    }
+
+    /** For one of so many sites, which share the allowance, and may know the fragment under another base. */
+    public RangeCheck forEachOf(int sites, Fragment local) {
+        double[] share =
+                Arrays.stream(allowance.values()).map(cell -> cell / sites).toArray();
+        return new RangeCheck(local, scope, steps, roots, new Matrix(allowance.rows(), allowance.cols(), share));
+    }
+
+    /** Whether terms of this size, and a thousand sums of this size, have so few bits that every order adds them exactly. */
+    public static boolean addsExactly(double size) {
+        return size < 0x1p35 && size * 256 == Math.rint(size * 256);
+    }
+
+    public Lineage lineage() {
+        Lineage.Builder hash = Lineage.of("range check")
+                .add(fragment.lineage())
+                .add(scope.name())
+                .add(allowance.lineage());
+        roots.forEach(root -> hash.add((long) root));
+        for (Step step : steps) {
+            step.inputs.forEach(input -> hash.add((long) input));
+            hash.add(step.ends.lineage());
+        }
+        return hash.build();
+    }
+
+    /** The part of the fragment's recipe that each step is. */
+    public List<RowExpr> nodes() {
+        return nodesOf(fragment, steps, roots);
+    }
+
+    /** The parts of the fragment's recipe to whose broadcast values some check gives a range, which is to choose them. */
+    public static Set<RowExpr> rangedIn(Fragment fragment, List<RangeCheck> checks) {
+        Set<RowExpr> ranged = new HashSet<>();
+        for (RangeCheck check : checks) {
+            List<RowExpr> nodes = check.fragment.equals(fragment) ? check.nodes() : List.of();
+            IntStream.range(0, nodes.size())
+                    .filter(at -> check.steps.get(at).isRanged())
+                    .forEach(at -> ranged.add(nodes.get(at)));
+        }
+        return ranged;
+    }
+
+    /** For each step, whether engines may hold different values there. */
+    public boolean[] rounded() {
+        List<RowExpr> nodes = nodes();
+        boolean[] rounded = new boolean[steps.size()];
+        for (int at = 0; at < rounded.length; at++) {
+            Step step = steps.get(at);
+            rounded[at] = step.isRanged()
+                    || rounds(nodes.get(at))
+                    || step.inputs.stream().anyMatch(input -> rounded[input]);
+        }
+        return rounded;
+    }
+
+    private static boolean rounds(RowExpr node) {
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) -> function.isTranscendental();
+            case RowOp.Binary(BinaryOp function) -> function == BinaryOp.POWER && !isSquare(node);
+            case RowOp.Fold(RowFold function) ->
+                (function == RowFold.SUM || function == RowFold.PRODUCT)
+                        && node.input(0).cols() > 2
+                        && !isTest(node.input(0));
+            case RowOp.Product(Matrix factor) -> factor.rows() > 1;
+            default -> false;
+        };
+    }
+
+    private static boolean isTest(RowExpr node) {
+        return (node.op() instanceof RowOp.Unary unary && unary.function().isLogical())
+                || (node.op() instanceof RowOp.Binary binary
+                        && binary.function().isLogical());
+    }
+
+    public static boolean isSquare(RowExpr node) {
+        return node.op() instanceof RowOp.Binary(BinaryOp function)
+                && function == BinaryOp.POWER
+                && node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
+                && Arrays.stream(exponents.values()).allMatch(exponent -> exponent == 2);
+    }
+
+    private static List<RowExpr> nodesOf(Fragment fragment, List<Step> steps, List<Integer> roots) {
+        require(steps.size() <= MOST_STEPS);
+        RowExpr[] nodes = new RowExpr[steps.size()];
+        assign(nodes, nodes.length, roots, fragment.roots());
+        for (int at = nodes.length - 1; at >= 0; at--) {
+            require(nodes[at] != null);
+            RowOp op = nodes[at].op();
+            require(!(op instanceof RowOp.Keep || op instanceof RowOp.Recall || op instanceof RowOp.Perturbed));
+            Matrix ends = steps.get(at).ends;
+            int cells = switch (op) {
+                case RowOp.Constant(Matrix row) -> row.values().length;
+                case RowOp.Product(Matrix factor) -> factor.values().length;
+                default -> -1;
+            };
+            require(ends.rows() == 0 || ((ends.rows() == 2 || ends.rows() == 4) && ends.cols() == cells));
+            assign(nodes, at, steps.get(at).inputs, nodes[at].inputs());
+        }
+        return List.of(nodes);
+    }
+
+    private static void assign(RowExpr[] nodes, int before, List<Integer> positions, List<RowExpr> values) {
+        require(positions.size() == values.size());
+        for (int i = 0; i < values.size(); i++) {
+            int at = positions.get(i);
+            require(at >= 0 && at < before);
+            nodes[at] = Objects.requireNonNullElse(nodes[at], values.get(i));
+            require(nodes[at].equals(values.get(i)));
+        }
+    }
+
+    private static void require(boolean holds) {
+        if (!holds) {
+            throw new IllegalArgumentException("the ranges do not fit their fragment");
+        }
+    }
+}

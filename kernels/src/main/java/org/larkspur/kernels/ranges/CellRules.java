@@ -1,0 +1,116 @@
+package org.larkspur.kernels.ranges;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+
+/** For each function of cells: the range of its result, and whether it is far from linear over its operands' ranges. */
+final class CellRules {
+    private CellRules() {}
+
+    static Range of(UnaryOp function, Range x) {
+        if (x.isAnything()) {
+            return function.isLogical() ? Range.truth(false, true) : Range.ANYTHING;
+        }
+        Range ends = Range.between(function.apply(x.low()), function.apply(x.high()));
+        return switch (function) {
+            case NOT, ABS, COSH -> x.holds(0) ? ends.with(function.apply(0)) : ends;
+            case SIN, COS ->
+                x.isUnbounded() ? Range.ANYTHING : x.width() > Range.BENT ? new Range(-1, 1) : wave(ends, x);
+            case TAN -> x.width() > 1 || Math.tan(x.low()) > Math.tan(x.high()) ? Range.ANYTHING : ends;
+            case ASIN, ACOS -> x.low() < -1 && x.high() > 1 ? Range.ANYTHING : ends;
+            case NEGATE, SIGN, SQRT, EXP, LOG, SIGMOID, ROUND, FLOOR, CEIL, ATAN, SINH, TANH, IS_NAN, IS_INFINITE ->
+                ends;
+        };
+    }
+
+    /** A crest between the two ends rises above them by less than the square of their distance. */
+    private static Range wave(Range ends, Range x) {
+        double rise = x.width() * x.width();
+        return new Range(Math.max(-1, ends.low() - rise), Math.min(1, ends.high() + rise));
+    }
+
+    static boolean bends(UnaryOp function, Range x) {
+        return switch (function) {
+            case NEGATE -> false;
+            case ABS -> x.holds(0);
+            case SQRT, LOG -> x.isNoise();
+            case NOT, SIGN, ROUND, FLOOR, CEIL, IS_NAN, IS_INFINITE -> true;
+            case ASIN, ACOS -> x.width() > Range.BENT * (1 - x.size());
+            case TAN -> x.width() > Range.BENT * Math.abs(Math.cos(x.low()));
+            case EXP, SIGMOID, SIN, COS, ATAN, SINH, COSH, TANH -> x.width() > Range.BENT;
+        };
+    }
+
+    static Range of(BinaryOp function, Range x, Range y) {
+        return switch (function) {
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+                isLost(x, y)
+                        ? Range.truth(false, true)
+                        : Range.between(function.apply(x.low(), y.high()), function.apply(x.high(), y.low()));
+            case EQUAL -> Range.truth(x.low() == y.high() && x.high() == y.low(), x.meets(y));
+            case NOT_EQUAL -> Range.truth(!x.meets(y), !(x.low() == y.high() && x.high() == y.low()));
+            case AND -> Range.truth(x.isSurelyTrue() && y.isSurelyTrue(), x.isPossiblyTrue() && y.isPossiblyTrue());
+            case OR -> Range.truth(x.isSurelyTrue() || y.isSurelyTrue(), x.isPossiblyTrue() || y.isPossiblyTrue());
+            case XOR -> of(BinaryOp.NOT_EQUAL, of(BinaryOp.AND, x, Range.of(1)), of(BinaryOp.AND, y, Range.of(1)));
+            case ADD, SUBTRACT, MIN, MAX -> corners(function, x, y);
+            case MULTIPLY ->
+                (x.holds(0) && Double.isInfinite(y.size())) || (y.holds(0) && Double.isInfinite(x.size()))
+                        ? Range.ANYTHING
+                        : corners(function, x, y);
+            case DIVIDE -> quotient(x, y);
+            case POWER -> power(x, y);
+            case INTEGER_DIVIDE -> of(UnaryOp.FLOOR, quotient(x, y));
+            case MODULO -> of(BinaryOp.SUBTRACT, x, of(BinaryOp.MULTIPLY, of(BinaryOp.INTEGER_DIVIDE, x, y), y));
+        };
+    }
+
+    static boolean bends(BinaryOp function, Range x, Range y) {
+        return switch (function) {
+            case ADD, SUBTRACT -> false;
+            case MULTIPLY -> x.isNoise() && y.isNoise();
+            case DIVIDE -> y.isNoise();
+            case POWER -> x.isNoise() || y.width() > Range.BENT || (y.holds(0) && !x.isSurelyTrue());
+            case MIN, MAX -> x.meets(y);
+            case MODULO -> of(BinaryOp.INTEGER_DIVIDE, x, y).isOpen();
+            case INTEGER_DIVIDE, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, EQUAL, NOT_EQUAL, AND, OR, XOR -> true;
+        };
+    }
+
+    /** Whether one may be NaN or not, and the other does not settle the matter. */
+    private static boolean isLost(Range x, Range y) {
+        return (x.isAnything() && !y.isNaN()) || (y.isAnything() && !x.isNaN());
+    }
+
+    private static Range corners(BinaryOp function, Range x, Range y) {
+        if (isLost(x, y)) {
+            return Range.ANYTHING;
+        }
+        Range first = Range.between(function.apply(x.low(), y.low()), function.apply(x.high(), y.high()));
+        return x.isOpen() && y.isOpen()
+                ? first.with(function.apply(x.low(), y.high())).with(function.apply(x.high(), y.low()))
+                : first;
+    }
+
+    private static Range quotient(Range x, Range y) {
+        boolean overPole = y.low() < 0 && y.high() >= 0 && !x.isNaN();
+        boolean zeroByZero = !x.isSurelyTrue() && !y.isSurelyTrue() && (x.isOpen() || y.isOpen());
+        return overPole || zeroByZero ? Range.ANYTHING : corners(BinaryOp.DIVIDE, x, y);
+    }
+
+    private static Range power(Range base, Range exponent) {
+        if (!exponent.isPossiblyTrue()) {
+            return Range.of(1);
+        }
+        boolean overPole = base.holds(0) && base.low() < 0 && exponent.low() < 0;
+        boolean sometimesWhole = base.low() < 0 && exponent.isOpen() && Math.floor(exponent.high()) >= exponent.low();
+        if (overPole || sometimesWhole) {
+            return Range.ANYTHING;
+        }
+        Range ends = corners(BinaryOp.POWER, base, exponent);
+        return base.holds(0) ? ends.with(Math.pow(0, exponent.low())).with(Math.pow(0, exponent.high())) : ends;
+    }
+
+    static Range choice(Range test, Range ifTrue, Range ifFalse) {
+        return test.isSurelyTrue() ? ifTrue : test.isPossiblyTrue() ? ifTrue.with(ifFalse) : ifFalse;
+    }
+}

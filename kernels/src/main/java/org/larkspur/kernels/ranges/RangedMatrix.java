@@ -1,0 +1,140 @@
+package org.larkspur.kernels.ranges;
+
+import java.util.function.UnaryOperator;
+import org.larkspur.algebra.Matrix;
+
+/**
+ * A matrix with two ranges for each cell. Ranges forget that errors are related, so the full one is far too wide to vouch
+ * by. It only tells whether a step is nearly linear. Where one is not, the kink becomes the full range, since a perturbed
+ * run may pass such a step by luck. One object stands for one value, so that its difference from itself is zero.
+ */
+public record RangedMatrix(Matrix value, Ends full, Ends kink) {
+    /** The ranges of all cells. They are points if both arrays are the same object. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Ends(double[] low, double[] high) {
+        public static Ends at(Matrix value) {
+            return new Ends(value.values(), value.values());
+        }
+
+        public boolean arePoints() {
+            return low == high;
+        }
+
+        public Range get(int cell) {
+            return new Range(low[cell], high[cell]);
+        }
+    }
+
+    /** Ranges that are points until they are set. */
+    public static final class Builder {
+        private final Matrix value;
+        private Ends full;
+        private Ends kink;
+
+        public Builder(Matrix value) {
+            this.value = value;
+            this.full = Ends.at(value);
+            this.kink = full;
+        }
+
+        public void full(int cell, Range range) {
+            full = set(full, cell, range);
+        }
+
+        public void kink(int cell, Range range) {
+            kink = set(kink, cell, range);
+        }
+
+        public void both(int cell, Range range) {
+            full(cell, range);
+            kink(cell, range);
+        }
+
+        private Ends set(Ends ends, int cell, Range range) {
+            if (!range.isOpen()) {
+                return ends;
+            }
+            Ends own = ends.arePoints() ? new Ends(ends.low.clone(), ends.low.clone()) : ends;
+            Range around = range.with(value.values()[cell]);
+            own.low[cell] = around.low();
+            own.high[cell] = around.high();
+            return own;
+        }
+
+        public RangedMatrix build() {
+            return new RangedMatrix(value, full, kink);
+        }
+    }
+
+    public static RangedMatrix exact(Matrix value) {
+        Ends points = Ends.at(value);
+        return new RangedMatrix(value, points, points);
+    }
+
+    /** A value of which nothing is sure. */
+    public static RangedMatrix anything(Matrix value) {
+        Ends ends = new Ends(
+                Matrix.filled(value.rows(), value.cols(), Double.NEGATIVE_INFINITY)
+                        .values(),
+                Matrix.filled(value.rows(), value.cols(), Double.POSITIVE_INFINITY)
+                        .values());
+        return new RangedMatrix(value, ends, ends);
+    }
+
+    public boolean isExact() {
+        return full.arePoints();
+    }
+
+    public int rows() {
+        return value.rows();
+    }
+
+    public int cols() {
+        return value.cols();
+    }
+
+    public int size() {
+        return value.values().length;
+    }
+
+    /** The cell that stands at this place when a single row or column is repeated. */
+    int repeatedAt(int row, int col) {
+        return (rows() == 1 ? 0 : row * cols()) + (cols() == 1 ? 0 : col);
+    }
+
+    /** After a step that only moves, drops or repeats cells. */
+    public RangedMatrix rearranged(UnaryOperator<Matrix> step) {
+        Matrix moved = step.apply(value);
+        return new RangedMatrix(moved, rearranged(full, moved, step), rearranged(kink, moved, step));
+    }
+
+    private Ends rearranged(Ends ends, Matrix moved, UnaryOperator<Matrix> step) {
+        return ends.arePoints()
+                ? Ends.at(moved)
+                : new Ends(
+                        step.apply(shaped(ends.low)).values(),
+                        step.apply(shaped(ends.high)).values());
+    }
+
+    public Matrix shaped(double[] cells) {
+        return new Matrix(rows(), cols(), cells);
+    }
+
+    /** How far each cell's range reaches from its value. */
+    public Matrix radii(Ends ends) {
+        double[] radii = new double[size()];
+        for (int cell = 0; cell < radii.length && !ends.arePoints(); cell++) {
+            radii[cell] = ends.get(cell).radiusAbout(value.values()[cell]);
+        }
+        return shaped(radii);
+    }
+
+    /** The cells' sizes, with zero for those that are not finite. */
+    Matrix sizes() {
+        double[] sizes = new double[size()];
+        for (int cell = 0; cell < sizes.length; cell++) {
+            sizes[cell] = Double.isFinite(value.values()[cell]) ? Math.abs(value.values()[cell]) : 0;
+        }
+        return shaped(sizes);
+    }
+}

@@ -1,0 +1,225 @@
+package org.larkspur.kernels.ranges;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Products;
+
+/** The steps of a {@link RangeCheck} that engines may round differently. The others are its leaves, which the scan computes. */
+public final class RangedRecipe {
+    /** A value, two ranges, and as much again for what a step makes on its way. */
+    private static final int DOUBLES_OF_A_CELL = 10;
+
+    private static final int FLOPS_OF_A_CELL = 200;
+    private static final int PRODUCTS_OF_A_PRODUCT = 6;
+
+    private final RangeCheck check;
+    private final List<RowExpr> nodes;
+    private final boolean[] rounded;
+    private final boolean[] used;
+    private final List<Integer> roots;
+    private final RangedMatrix[] broadcasts;
+    private final List<Integer> leaves = new ArrayList<>();
+    private long cellsPerRow;
+    private long factorCells;
+
+    public RangedRecipe(RangeCheck check) {
+        this.check = check;
+        this.nodes = check.nodes();
+        this.rounded = check.rounded();
+        this.broadcasts = new RangedMatrix[nodes.size()];
+        this.used = new boolean[nodes.size()];
+        this.roots = new ArrayList<>(check.roots());
+        // An engine may add the cells of a whole matrix in any order, so those that cancel in a row need not meet
+        // first.
+        if (check.scope() == RangeCheck.Scope.FULL
+                && check.fragment() instanceof Fragment.Sums sums
+                && sums.input().op().equals(new RowOp.Fold(RowFold.SUM))) {
+            roots.set(0, check.steps().get(roots.getFirst()).inputs().getFirst());
+        }
+        for (int root = 0; root < check.roots().size(); root++) {
+            used[roots.get(root)] |= root < check.fragment().operands().size() || isRounded(root);
+        }
+        for (int at = nodes.size() - 1; at >= 0; at--) {
+            RowOp op = nodes.get(at).op();
+            if (!used[at]) {
+                continue;
+            }
+            cellsPerRow += nodes.get(at).cols();
+            if (rounded[at] || op instanceof RowOp.Constant) {
+                check.steps().get(at).inputs().forEach(input -> used[input] = true);
+                Matrix ends = check.steps().get(at).ends();
+                broadcasts[at] = CanonicalText.broadcastOf(op)
+                        .map(value -> ranged(value, ends))
+                        .orElse(null);
+                factorCells += broadcasts[at] == null ? 0 : broadcasts[at].size();
+            } else {
+                leaves.add(at);
+            }
+        }
+    }
+
+    private static RangedMatrix ranged(Matrix value, Matrix ends) {
+        IntFunction<double[]> row = at -> Arrays.copyOfRange(ends.values(), at * ends.cols(), (at + 1) * ends.cols());
+        RangedMatrix.Ends points = RangedMatrix.Ends.at(value);
+        return new RangedMatrix(
+                value,
+                ends.rows() < 2 ? points : new RangedMatrix.Ends(row.apply(0), row.apply(1)),
+                ends.rows() < 4 ? points : new RangedMatrix.Ends(row.apply(2), row.apply(3)));
+    }
+
+    /** Whether engines may disagree on one of the fragment's roots. */
+    private boolean isRounded(int root) {
+        return rounded[check.roots().get(root)];
+    }
+
+    /** The rows to evaluate it on: those that pass the filters on which all engines agree. */
+    public Cohort cohort() {
+        Fragment fragment = check.fragment();
+        List<RowExpr> all = fragment.roots();
+        return new Cohort(
+                fragment.cohort().base(),
+                IntStream.range(fragment.operands().size(), all.size())
+                        .filter(root -> !isRounded(root))
+                        .mapToObj(all::get)
+                        .toList());
+    }
+
+    public List<RowExpr> leaves() {
+        return leaves.stream().map(nodes::get).toList();
+    }
+
+    public long flopsPerRow() {
+        return FLOPS_OF_A_CELL * cellsPerRow + 2 * PRODUCTS_OF_A_PRODUCT * factorCells;
+    }
+
+    public long bytesFor(int rows) {
+        return (long) Double.BYTES * DOUBLES_OF_A_CELL * (cellsPerRow * rows + factorCells);
+    }
+
+    /**
+     * The fragment's roots on some rows. Those that are the same in all of them may have a single row, and exact filters are null.
+     *
+     * @param leaf gives the values of each of the {@link #leaves}
+     */
+    public RangedMatrix[] roots(int rows, IntFunction<Matrix> leaf) {
+        RangedMatrix[] values = new RangedMatrix[nodes.size()];
+        for (int i = 0; i < leaves.size(); i++) {
+            values[leaves.get(i)] = RangedMatrix.exact(leaf.apply(i));
+        }
+        for (int at = 0; at < values.length; at++) {
+            if (nodes.get(at).op() instanceof RowOp.Constant) {
+                values[at] = broadcasts[at];
+            } else if (rounded[at] && used[at]) {
+                RangedMatrix[] inputs = check.steps().get(at).inputs().stream()
+                        .map(input -> values[input])
+                        .toArray(RangedMatrix[]::new);
+                values[at] = apply(nodes.get(at), inputs, broadcasts[at], rows);
+            }
+        }
+        return roots.stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
+    }
+
+    private static RangedMatrix apply(RowExpr node, RangedMatrix[] in, RangedMatrix factor, int rows) {
+        Matrix first = in[0].value();
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], Cellwise.map(function, first));
+            case RowOp.Binary(BinaryOp function) ->
+                isBelowMaximum(node)
+                        ? belowMaximum(in[0], in[1])
+                        : CellRanges.binary(function, in[0], in[1], Cellwise.zip(function, first, in[1].value()));
+            case RowOp.Choose _ -> {
+                IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at].value(), rows, node.cols());
+                yield CellRanges.choice(
+                        in[0], in[1], in[2], Cellwise.choose(whole.apply(0), whole.apply(1), whole.apply(2)));
+            }
+            case RowOp.Product(Matrix weights) -> SumRanges.ofProduct(in[0], factor, Products.times(first, weights));
+            case RowOp.Fold(RowFold function) ->
+                SumRanges.ofRows(
+                        function,
+                        in[0],
+                        Cellwise.tabulate(first.rows(), 1, (row, _) -> PlainEvaluator.fold(function, first, row)));
+            case RowOp.Select(int[] columns) ->
+                in[0].rearranged(cells ->
+                        Cellwise.tabulate(cells.rows(), columns.length, (row, col) -> cells.get(row, columns[col])));
+            case RowOp.Concat _ -> sideBySide(in, rows, node.cols());
+            case RowOp.Source _,
+                    RowOp.Constant _,
+                    RowOp.HeldBy _,
+                    RowOp.RandomFold _,
+                    RowOp.Perturbed _,
+                    RowOp.Keep _,
+                    RowOp.Recall _ -> throw new IllegalArgumentException("a step that has no rounded input");
+        };
+    }
+
+    private static boolean isBelowMaximum(RowExpr node) {
+        return node.op().equals(new RowOp.Binary(BinaryOp.SUBTRACT))
+                && node.input(1).op().equals(new RowOp.Fold(RowFold.MAX))
+                && node.input(1).input(0).equals(node.input(0));
+    }
+
+    /** The first step of a softmax. A cell that is its row's greatest in every engine is exactly zero. */
+    private static RangedMatrix belowMaximum(RangedMatrix cells, RangedMatrix maxima) {
+        Matrix value = Cellwise.zip(BinaryOp.SUBTRACT, cells.value(), maxima.value());
+        RangedMatrix plain = CellRanges.binary(BinaryOp.SUBTRACT, cells, maxima, value);
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(value);
+        for (int row = 0; row < value.rows(); row++) {
+            int from = row * value.cols();
+            double least = maxima.full().get(row).low();
+            long rivals = IntStream.range(from, from + value.cols())
+                    .filter(cell -> cells.full().high()[cell] >= least)
+                    .count();
+            for (int cell = from; cell < from + value.cols(); cell++) {
+                if (rivals != 1
+                        || value.values()[cell] != 0
+                        || Double.isInfinite(plain.full().get(cell).width())) {
+                    ranges.full(cell, plain.full().get(cell));
+                    ranges.kink(cell, plain.kink().get(cell));
+                }
+            }
+        }
+        return ranges.build();
+    }
+
+    private static RangedMatrix sideBySide(RangedMatrix[] parts, int rows, int cols) {
+        double[][] all = new double[5][rows * cols];
+        int placed = 0;
+        for (RangedMatrix part : parts) {
+            double[][] own = {
+                part.value().values(),
+                part.full().low(),
+                part.full().high(),
+                part.kink().low(),
+                part.kink().high()
+            };
+            for (int row = 0; row < rows; row++) {
+                int from = part.rows() == 1 ? 0 : row * part.cols();
+                for (int i = 0; i < own.length; i++) {
+                    System.arraycopy(own[i], from, all[i], row * cols + placed, part.cols());
+                }
+            }
+            placed += part.cols();
+        }
+        Matrix value = new Matrix(rows, cols, all[0]);
+        boolean kinked = Arrays.stream(parts).anyMatch(part -> !part.kink().arePoints());
+        return new RangedMatrix(
+                value,
+                new RangedMatrix.Ends(all[1], all[2]),
+                kinked ? new RangedMatrix.Ends(all[3], all[4]) : RangedMatrix.Ends.at(value));
+    }
+}

@@ -1,0 +1,220 @@
+package org.larkspur.language.operator;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.ranges.CellRanges;
+import org.larkspur.kernels.ranges.Range;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.SolverRanges;
+import org.larkspur.kernels.ranges.SumRanges;
+import org.larkspur.language.value.RangeRule;
+
+/** The {@link RangeRule} of each central operator that rounds or jumps. Each method gives its recipe back, with the rule. */
+public final class RangeRules {
+    /** Libraries find a distribution's values by series and searches, to some hundreds of last places. */
+    private static final double DISTRIBUTION = 0x1p-44;
+
+    private static final double LONG_SUM = SumRanges.MOST_PLACES * Math.ulp(1.0);
+
+    private RangeRules() {}
+
+    /** Of eigenvalues, or else of singular values. */
+    public static RangeRule spectrum(boolean symmetric) {
+        return step -> SolverRanges.ofSpectrum(decomposed(step, symmetric), step.result());
+    }
+
+    /** Of the vectors that go with those values. */
+    public static RangeRule vectors(boolean symmetric, Supplier<Matrix> values) {
+        return step -> SolverRanges.ofVectors(decomposed(step, symmetric), values.get(), step.result());
+    }
+
+    private static RangedMatrix decomposed(RangeRule.Step step, boolean symmetric) {
+        return symmetric ? SolverRanges.withMirror(step.input(0)) : step.input(0);
+    }
+
+    private static Supplier<Matrix> ruled(Object operator, Supplier<Matrix> recipe, RangeRule rule) {
+        return rule.beside(operator, recipe);
+    }
+
+    static Supplier<Matrix> unary(UnaryOp function, Supplier<Matrix> recipe) {
+        return ruled(function, recipe, step -> CellRanges.unary(function, step.input(0), step.result()));
+    }
+
+    static Supplier<Matrix> binary(BinaryOp function, Supplier<Matrix> recipe) {
+        return ruled(
+                function, recipe, step -> CellRanges.binary(function, step.input(0), step.input(1), step.result()));
+    }
+
+    static Supplier<Matrix> choice(Supplier<Matrix> recipe) {
+        return ruled(
+                "ifelse",
+                recipe,
+                step -> CellRanges.choice(step.input(0), step.input(1), step.input(2), step.result()));
+    }
+
+    static Supplier<Matrix> product(Supplier<Matrix> recipe) {
+        return ruled("%*%", recipe, step -> SumRanges.ofProduct(step.input(0), step.input(1), step.result()));
+    }
+
+    static Supplier<Matrix> fold(RowFold function, Axis axis, Supplier<Matrix> recipe) {
+        return ruled(List.of(function, axis), recipe, step -> {
+            if (step.input(0).size() == 1
+                    && step.input(0).value().equals(step.result())
+                    && function != RowFold.INDEX_OF_MIN
+                    && function != RowFold.INDEX_OF_MAX) {
+                return step.input(0);
+            }
+            RangedMatrix rows = switch (axis) {
+                case ROW -> step.input(0);
+                case COLUMN -> step.input(0).rearranged(Matrix::transpose);
+                case ALL -> step.input(0).rearranged(cells -> Matrix.row(cells.values()));
+            };
+            return SumRanges.ofRows(function, rows, step.result());
+        });
+    }
+
+    /** Two cells of one matrix are two values, even if they are equal here. */
+    static Supplier<Matrix> slice(Span.Range down, Span.Range across, Supplier<Matrix> recipe) {
+        return RangeRule.MONOTONE.beside(List.of(down, across), recipe);
+    }
+
+    /** Of two codes and a weight. */
+    static Supplier<Matrix> table(Supplier<Matrix> recipe) {
+        return ruled("table", recipe, step -> {
+            for (RangedMatrix codes : List.of(step.input(0), step.input(1))) {
+                if (IntStream.range(0, codes.size())
+                        .mapToObj(codes.full()::get)
+                        .anyMatch(code -> code.isOpen() && Math.floor(code.low()) != Math.floor(code.high()))) {
+                    return RangedMatrix.anything(step.result());
+                }
+            }
+            return widened(RangeRule.MONOTONE.of(step), LONG_SUM, _ -> false);
+        });
+    }
+
+    public static Supplier<Matrix> solution(Supplier<Matrix> recipe) {
+        return ruled("solve", recipe, step -> SolverRanges.ofSolution(step.input(0), step.input(1), step.result()));
+    }
+
+    /** @param ranges of the input and the result */
+    public static Supplier<Matrix> ofMatrix(
+            String name, BiFunction<RangedMatrix, Matrix, RangedMatrix> ranges, Supplier<Matrix> recipe) {
+        return ruled(name, recipe, step -> ranges.apply(step.input(0), step.result()));
+    }
+
+    /** A cast to a truth value, or else one to a whole number. */
+    public static Supplier<Matrix> cast(boolean toTruth, Supplier<Matrix> recipe) {
+        return ruled("cast", recipe, step -> {
+            if (toTruth) {
+                return CellRanges.binary(
+                        BinaryOp.NOT_EQUAL, step.input(0), RangedMatrix.exact(Matrix.scalar(0)), step.result());
+            }
+            return widened(RangeRule.MONOTONE.of(step), 0, _ -> true);
+        });
+    }
+
+    /** Of values and shares. A share that was rounded may pick another rank. */
+    public static Supplier<Matrix> quantiles(Supplier<Matrix> recipe) {
+        return ruled(
+                "quantile",
+                recipe,
+                step -> widened(
+                        RangeRule.MONOTONE.of(step), 0, _ -> !step.input(1).isExact()));
+    }
+
+    public static Supplier<Matrix> distribution(String name, Supplier<Matrix> recipe) {
+        return ruled(name, recipe, step -> widened(RangeRule.MONOTONE.of(step), DISTRIBUTION, Range::isNoise));
+    }
+
+    /** Down each column. Every engine goes in the same order. */
+    public static Supplier<Matrix> running(BinaryOp function, Supplier<Matrix> recipe) {
+        return function != BinaryOp.MULTIPLY
+                ? RangeRule.MONOTONE.beside(function, recipe)
+                : ruled("cumprod", recipe, step -> runningProduct(step.input(0), step.result()));
+    }
+
+    private static RangedMatrix runningProduct(RangedMatrix input, Matrix result) {
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(result);
+        RangedMatrix product = null;
+        for (int row = 0; row < input.rows() && !input.isExact(); row++) {
+            int from = row * input.cols();
+            RangedMatrix factor = input.rearranged(cells -> rowOf(cells, from));
+            product = row == 0 ? factor : CellRanges.binary(BinaryOp.MULTIPLY, product, factor, rowOf(result, from));
+            for (int col = 0; col < input.cols(); col++) {
+                ranges.full(from + col, product.full().get(col));
+                ranges.kink(from + col, product.kink().get(col));
+            }
+        }
+        return ranges.build();
+    }
+
+    private static Matrix rowOf(Matrix cells, int from) {
+        return Matrix.row(Arrays.copyOfRange(cells.values(), from, from + cells.cols()));
+    }
+
+    /**
+     * Rows whose keys are within rounding of each other may change places. A single column comes out the same either way.
+     *
+     * @param key the first column that is sorted by, from 0
+     */
+    public static Supplier<Matrix> order(int key, boolean decreasing, boolean positions, Supplier<Matrix> recipe) {
+        return ruled("order", recipe, step -> {
+            RangedMatrix input = step.input(0);
+            RangedMatrix sorted = RangeRule.MONOTONE.of(step);
+            if (input.isExact() || (input.cols() == 1 && !positions)) {
+                return sorted;
+            }
+            Comparator<Integer> ascending =
+                    Comparator.comparingDouble(cell -> input.value().values()[cell]);
+            List<Range> keys = IntStream.range(0, input.rows())
+                    .mapToObj(row -> row * input.cols() + key)
+                    .sorted(decreasing ? ascending.reversed() : ascending)
+                    .map(input.full()::get)
+                    .toList();
+            RangedMatrix.Builder ranges = new RangedMatrix.Builder(step.result());
+            for (int cell = 0; cell < sorted.size(); cell++) {
+                int rank = cell / sorted.cols();
+                boolean tied = (rank > 0 && mayTie(keys.get(rank - 1), keys.get(rank)))
+                        || (rank + 1 < keys.size() && mayTie(keys.get(rank), keys.get(rank + 1)));
+                Range any = positions ? new Range(1, input.rows()) : rangeOfColumn(input, cell % input.cols(), tied);
+                boolean moves = tied && (positions || cell % input.cols() != key);
+                ranges.full(cell, moves ? any : sorted.full().get(cell));
+                ranges.kink(cell, moves ? any : sorted.kink().get(cell));
+            }
+            return ranges.build();
+        });
+    }
+
+    private static boolean mayTie(Range one, Range other) {
+        return (one.isOpen() || other.isOpen()) && one.low() <= other.high() && other.low() <= one.high();
+    }
+
+    private static Range rangeOfColumn(RangedMatrix input, int col, boolean wanted) {
+        Range all = input.full().get(col);
+        for (int row = 1; wanted && row < input.rows(); row++) {
+            all = all.with(input.full().get(row * input.cols() + col));
+        }
+        return all;
+    }
+
+    /** Exact wholes and halves stay so. */
+    private static RangedMatrix widened(RangedMatrix ranges, double share, Predicate<Range> bends) {
+        RangedMatrix.Builder wider = new RangedMatrix.Builder(ranges.value());
+        for (int cell = 0; cell < ranges.size(); cell++) {
+            Range full = ranges.full().get(cell);
+            boolean whole = !full.isOpen() && 2 * full.low() == Math.rint(2 * full.low());
+            wider.full(cell, whole ? full : full.widened(share));
+            wider.kink(cell, bends.test(full) ? full : ranges.kink().get(cell));
+        }
+        return wider.build();
+    }
+}

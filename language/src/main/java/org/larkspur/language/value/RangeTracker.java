@@ -1,0 +1,321 @@
+package org.larkspur.language.value;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.ranges.Range;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+
+/**
+ * Carries ranges along one run's graph. A range would grow without bound in a loop, so a value is cut back when it leaves
+ * the turn that made it. The growth of errors in loops, and the branches inside them, are left to the perturbed runs.
+ */
+public final class RangeTracker {
+    private static final double KEPT_IN_LOOPS = 0x1p-44;
+
+    /** A kink under this share of a value's largest cell is forgotten at the end of a turn. */
+    private static final double FORGOTTEN_IN_LOOPS = 1e-11;
+
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    private final RangeObserver observer;
+    private boolean inLoop;
+    private long turn;
+
+    /** What is kept with a node. */
+    static final class Track {
+        private final boolean inLoop;
+        private final long turn;
+
+        /** Null if the value is exact. A decomposition has those of its input, for its parts to go by. */
+        private RangedMatrix ranges;
+
+        private RangedMatrix cut;
+
+        /** A hash of how the value came about, or zero if no rounding went into it. */
+        private long origin;
+
+        private boolean restsOnLoop;
+
+        private Track(boolean inLoop, long turn) {
+            this.inLoop = inLoop;
+            this.turn = turn;
+        }
+
+        private boolean isCarriedTo(Track user) {
+            return inLoop && turn != user.turn;
+        }
+
+        private RangedMatrix seenBy(Track user) {
+            if (!isCarriedTo(user)) {
+                return ranges;
+            }
+            cut = cut == null ? cut(ranges) : cut;
+            return cut;
+        }
+
+        /** Its memory, in doubles. */
+        long cells() {
+            return ranges == null ? 0 : (ranges.kink().arePoints() ? 2L : 4L) * ranges.size() * (inLoop ? 2 : 1);
+        }
+    }
+
+    RangeTracker(RangeObserver observer) {
+        this.observer = observer;
+    }
+
+    /** Says where the next instruction is. */
+    public void at(boolean insideLoop, boolean endsTurn) {
+        inLoop = insideLoop && !observer.proves();
+        turn += endsTurn ? 1 : 0;
+    }
+
+    Track newTrack() {
+        return new Track(inLoop, turn);
+    }
+
+    /** Takes a node that has its value, and still has its inputs. */
+    void computed(Lazy<?> node) {
+        Track track = inherited(node);
+        RangedMatrix[] inputs = inputsOf(node);
+        if (node.kind == Lazy.Kind.DESCRIBED) {
+            for (int i = 0; i < inputs.length; i++) {
+                if (node.inputs[i].value instanceof Matrix sent) {
+                    observer.broadcasts(new RangedMatrix(sent, inputs[i].full(), inputs[i].kink()));
+                }
+            }
+        } else if (node.value instanceof Matrix result) {
+            computed(node, track, inputs, result);
+        } else if (node.value instanceof Boolean) {
+            if (observer.proves()
+                    && Arrays.stream(inputs)
+                            .anyMatch(input -> input != null && input.size() == 1 && !input.isExact())) {
+                throw undecided("a size");
+            }
+            track.origin = 0;
+        } else if (inputs.length == 1) {
+            track.ranges = inputs[0];
+            track.origin = inputs[0] == null ? 0 : mix(track.origin, contentOf(inputs[0].value()));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void computed(Lazy<?> node, Track track, RangedMatrix[] inputs, Matrix result) {
+        RangeRule.Ruled ruled = node.recipe instanceof RangeRule.Ruled given ? given : null;
+        RangedMatrix ranges = Arrays.stream(inputs)
+                .filter(input -> input != null && input.value() == result)
+                .filter(_ -> ruled == null)
+                .findFirst()
+                .orElseGet(
+                        () -> (ruled == null ? RangeRule.MONOTONE : ruled.rule()).of(new Rerun(node, inputs, result)));
+        if (ranges.isExact()) {
+            track.origin = 0;
+            track.restsOnLoop = false;
+            return;
+        }
+        track.ranges = ranges;
+        long origin = mix(ruled == null ? 0 : ruled.operator().toString().hashCode(), contentOf(result));
+        for (int i = 0; i < inputs.length; i++) {
+            if (inputs[i] == ranges) {
+                track.origin = originOf(node.inputs[i]);
+                return;
+            }
+            origin = mix(
+                    origin,
+                    inputs[i] != null && inputs[i].isExact() ? contentOf(inputs[i].value()) : originOf(node.inputs[i]));
+        }
+        track.origin = origin;
+    }
+
+    void answered(Lazy<Matrix> node, Fragment fragment) {
+        Track track = inherited(node);
+        RangedMatrix ranges = observer.aggregate(
+                fragment, node.value, new RangeObserver.Place(node.line, track.inLoop, track.restsOnLoop));
+        track.ranges = ranges.isExact() ? null : ranges;
+        track.origin =
+                ranges.isExact() ? 0 : mix(track.origin, fragment.lineage().a());
+        track.restsOnLoop &= !ranges.isExact();
+    }
+
+    private static Track inherited(Lazy<?> node) {
+        Track track = node.track;
+        for (Lazy<?> input : node.inputs) {
+            if (originOf(input) != 0) {
+                track.origin = mix(track.origin, input.track.origin);
+                track.restsOnLoop |= input.track.restsOnLoop || input.track.isCarriedTo(track);
+            }
+        }
+        return track;
+    }
+
+    /** Null for an input that is no matrix. Inputs that are one value are one object. */
+    private static RangedMatrix[] inputsOf(Lazy<?> node) {
+        RangedMatrix[] inputs = new RangedMatrix[node.inputs.length];
+        for (int i = 0; i < inputs.length; i++) {
+            inputs[i] = rangesOf(node.inputs[i], node.track);
+        }
+        if (inputs.length == 2
+                && inputs[0] != null
+                && inputs[1] != null
+                && originOf(node.inputs[0]) != 0
+                && originOf(node.inputs[0]) == originOf(node.inputs[1])
+                && inputs[0].value().equals(inputs[1].value())) {
+            inputs[1] = inputs[0];
+        }
+        return inputs;
+    }
+
+    private static RangedMatrix rangesOf(Lazy<?> node, Track user) {
+        if (node.track != null && node.track.ranges != null) {
+            return node.track.ranges.isExact() ? node.track.ranges : node.track.seenBy(user);
+        }
+        return node.value instanceof Matrix value ? RangedMatrix.exact(value) : null;
+    }
+
+    private static long originOf(Lazy<?> node) {
+        return node.track == null ? 0 : node.track.origin;
+    }
+
+    /** Makes the run fail if the script takes a decision by the value, and some cell's ranges leave that open. */
+    void decides(Graph graph, Central value, String what, Predicate<Range> isUndecided) {
+        Lazy<Matrix> node = value.cells();
+        if (inLoop || node.track == null || (node.isKnown() && node.track.ranges == null)) {
+            return;
+        }
+        Track here = newTrack();
+        graph.check(
+                () -> {
+                    RangedMatrix ranges = rangesOf(node, here);
+                    for (int cell = 0; cell < ranges.size(); cell++) {
+                        Range full = ranges.full().get(cell);
+                        boolean kinked = !(ranges.kink().get(cell).width() <= FORGOTTEN_IN_LOOPS * full.size());
+                        if (full.isOpen()
+                                && (observer.proves() || full.isAnything() || kinked || isUndecided.test(full))) {
+                            return false;
+                        }
+                    }
+                    return true;
+                },
+                () -> undecided(what),
+                value);
+    }
+
+    /** Hears of each node whose contents the script has waited for. */
+    void needs(Lazy<?> node) {
+        if (observer.proves() && node.value instanceof String && originOf(node) != 0) {
+            throw undecided("a string");
+        }
+    }
+
+    private static LarkspurException undecided(String what) {
+        return new LarkspurException(
+                ErrorCode.NUMERICALLY_UNSTABLE,
+                "rounding alone decides " + what,
+                "Compare with a margin, such as abs(a - b) < 1e-9, or round the value first.");
+    }
+
+    void writes(Progress.Output output, Central value) {
+        observer.writes(output, rangesOf(value.cells(), newTrack()));
+    }
+
+    private static RangedMatrix cut(RangedMatrix ranges) {
+        double[] values = ranges.value().values();
+        double largest = Arrays.stream(values)
+                .filter(Double::isFinite)
+                .map(Math::abs)
+                .max()
+                .orElse(0);
+        RangedMatrix.Builder cut = new RangedMatrix.Builder(ranges.value());
+        for (int cell = 0; cell < values.length; cell++) {
+            Range full = ranges.full().get(cell);
+            Range kink = ranges.kink().get(cell);
+            double kept = KEPT_IN_LOOPS * Math.abs(values[cell]);
+            Range near =
+                    new Range(Math.max(full.low(), values[cell] - kept), Math.min(full.high(), values[cell] + kept));
+            if (kink.width() > FORGOTTEN_IN_LOOPS * largest) {
+                cut.full(cell, near.isOpen() ? kink.with(near) : kink);
+                cut.kink(cell, kink);
+            } else {
+                cut.full(cell, near);
+            }
+        }
+        return cut.build();
+    }
+
+    private static long contentOf(Matrix value) {
+        long hash = value.rows();
+        for (double cell : value.values()) {
+            hash = mix(hash, Double.doubleToLongBits(cell));
+        }
+        return hash;
+    }
+
+    /** Never zero. */
+    private static long mix(long hash, long more) {
+        long bits = (Long.rotateLeft(hash, 23) + more + 1) * GOLDEN_RATIO;
+        return (bits ^ (bits >>> 29)) | 1;
+    }
+
+    /** A recipe reads its inputs from their nodes, so it is run on other values by putting those there for a moment. */
+    private static final class Rerun implements RangeRule.Step {
+        private final Lazy<?> node;
+        private final RangedMatrix[] inputs;
+        private final Matrix result;
+
+        Rerun(Lazy<?> node, RangedMatrix[] inputs, Matrix result) {
+            this.node = node;
+            this.inputs = inputs;
+            this.result = result;
+        }
+
+        @Override
+        public Matrix result() {
+            return result;
+        }
+
+        @Override
+        public RangedMatrix input(int index) {
+            return inputs[index];
+        }
+
+        @Override
+        public RangedMatrix.Ends onEnds(Function<RangedMatrix, RangedMatrix.Ends> which) {
+            if (Arrays.stream(inputs).filter(Objects::nonNull).map(which).allMatch(RangedMatrix.Ends::arePoints)) {
+                return RangedMatrix.Ends.at(result);
+            }
+            try {
+                return new RangedMatrix.Ends(
+                        on(which.andThen(RangedMatrix.Ends::low)), on(which.andThen(RangedMatrix.Ends::high)));
+            } catch (LarkspurException failure) {
+                if (failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.LIMIT_EXCEEDED) {
+                    throw failure;
+                }
+                return RangedMatrix.anything(result).full();
+            }
+        }
+
+        @SuppressWarnings("unchecked")
+        private double[] on(Function<RangedMatrix, double[]> end) {
+            Object[] own = Arrays.stream(node.inputs).map(input -> input.value).toArray();
+            try {
+                for (int i = 0; i < own.length; i++) {
+                    if (own[i] instanceof Matrix) {
+                        ((Lazy<Object>) node.inputs[i]).value = inputs[i].shaped(end.apply(inputs[i]));
+                    }
+                }
+                return ((Matrix) node.recipe.get()).values();
+            } finally {
+                for (int i = 0; i < own.length; i++) {
+                    ((Lazy<Object>) node.inputs[i]).value = own[i];
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package org.larkspur.site.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.approval.Approval;
+import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.fragment.RangeCheck.Step;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** A range around a threshold asks whether any row lies in it. That would undo an approval which fixes the threshold. */
+class ApprovedRangesTest {
+    private static final DatasetName LOANS = new DatasetName("loans");
+    private static final RowExpr ABOVE = RowExpr.source(LOANS, 1).zip(BinaryOp.GREATER, RowExpr.constant(5));
+    private static final Fragment COUNT = new Fragment.Sums(Cohort.allOf(LOANS), ABOVE);
+
+    @Test
+    void onlyAValueThatTheApprovalLeavesOpenMayHaveARange() {
+        List<Step> steps = List.of(
+                new Step(List.of(), Step.EXACT),
+                new Step(List.of(), Matrix.column(4, 6)),
+                new Step(List.of(0, 1), Step.EXACT));
+        Set<RowExpr> ranged = RangeCheck.rangedIn(
+                COUNT, List.of(new RangeCheck(COUNT, RangeCheck.Scope.KINK, steps, List.of(2), Matrix.scalar(0))));
+
+        assertThat(approved(true).fit(COUNT, Set.of())).isEqualTo(ApprovedShapes.Fit.APPROVED);
+        assertThat(approved(true).fit(COUNT, ranged)).isEqualTo(ApprovedShapes.Fit.NONE);
+        assertThat(approved(false).fit(COUNT, ranged)).isEqualTo(ApprovedShapes.Fit.APPROVED);
+    }
+
+    private static ApprovedShapes approved(boolean bound) {
+        return new ApprovedShapes(new Approval(
+                Subject.of("script", Map.of()),
+                List.of(
+                        new Approval.Step(0, CanonicalText.of(ABOVE.input(0).op(), true), List.of()),
+                        new Approval.Step(1, CanonicalText.of(ABOVE.input(1).op(), bound), List.of()),
+                        new Approval.Step(2, CanonicalText.of(ABOVE.op(), true), List.of(0, 1))),
+                List.of(new Approval.Aggregate(CanonicalText.of(COUNT, true), List.of(), List.of(2)))));
+    }
+}

@@ -1,0 +1,89 @@
+package org.larkspur.site.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.site.scan.Lender.EVERYONE;
+import static org.larkspur.site.scan.Lender.LOANS;
+import static org.larkspur.site.scan.Lender.table;
+import static org.larkspur.site.scan.Lender.zip;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.fragment.RangeCheck.Scope;
+import org.larkspur.algebra.fragment.RangeCheck.Step;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** A check of ranges can turn a cleared aggregate into a bare refusal, and do nothing else. */
+class RangeConsumerTest {
+    private static final int ROWS = 3000;
+
+    private Lender lender;
+    private RowExpr amounts;
+
+    @BeforeEach
+    void open(@TempDir Path spill) {
+        lender = new Lender(Map.of(LOANS, table(ROWS, 1, (row, _) -> row)), spill);
+        amounts = lender.read(LOANS);
+    }
+
+    @AfterEach
+    void close() {
+        lender.close();
+    }
+
+    @Test
+    void aRowWithinTheRangeOfAThresholdIsRefused() {
+        assertThat(answer(BinaryOp.GREATER, 2000, 1e-9, Scope.KINK, 0.1)).isEqualTo(Refusal.ROUNDING_DECIDES);
+    }
+
+    @Test
+    void otherwiseTheAnswerIsThatOfThePlainFragment() {
+        assertThat(answer(BinaryOp.GREATER, 2000.5, 1e-9, Scope.KINK, 0)).isEqualTo(new Cells(Matrix.scalar(999)));
+        assertThat(answer(BinaryOp.MAX, 2000, 1e-9, Scope.KINK, 1e-8)).isInstanceOf(Cells.class);
+    }
+
+    @Test
+    void theGateJudgesThePlainFragmentFirst() {
+        Fragment narrow = new Fragment.Sums(EVERYONE, zip(amounts, BinaryOp.GREATER, 2990));
+        assertThat(answer(BinaryOp.GREATER, 2990, 1e-9, Scope.KINK, 0))
+                .isInstanceOf(Refusal.class)
+                .isEqualTo(lender.answer(narrow));
+    }
+
+    @Test
+    void aFullRangeHasTheRoundingOfTheSumUnlessEveryOrderIsExact() {
+        assertThat(answer(BinaryOp.MULTIPLY, 0.5, 0, Scope.FULL, 0)).isInstanceOf(Cells.class);
+        assertThat(answer(BinaryOp.MULTIPLY, 0.1, 0, Scope.FULL, 0)).isEqualTo(Refusal.ROUNDING_DECIDES);
+        assertThat(answer(BinaryOp.MULTIPLY, 0.1, 0, Scope.FULL, 1e-6)).isInstanceOf(Cells.class);
+    }
+
+    /** The one row's kink reaches 0.3. */
+    @Test
+    void searchingWithTheAllowanceFindsAWidthOnlyToAFactorOfFour() {
+        for (double allowance : new double[] {0.25, 0.4, 0.6, 0.99}) {
+            assertThat(answer(BinaryOp.MAX, 2000, 0.3, Scope.KINK, allowance)).isEqualTo(Refusal.ROUNDING_DECIDES);
+        }
+        assertThat(answer(BinaryOp.MAX, 2000, 0.3, Scope.KINK, 1)).isInstanceOf(Cells.class);
+    }
+
+    private Answer answer(BinaryOp function, double value, double radius, Scope scope, double allowance) {
+        List<Step> steps = List.of(
+                new Step(List.of(), Step.EXACT),
+                new Step(List.of(), Matrix.column(value - radius, value + radius)),
+                new Step(List.of(0, 1), Step.EXACT));
+        Fragment sum = new Fragment.Sums(EVERYONE, zip(amounts, function, value));
+        return lender.ask(new RangeCheck(sum, scope, steps, List.of(2), Matrix.scalar(allowance)))
+                .answer();
+    }
+}
