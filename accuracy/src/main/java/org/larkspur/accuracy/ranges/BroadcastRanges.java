@@ -16,6 +16,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.ranges.CellNames;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
@@ -23,7 +24,10 @@ import org.larkspur.kernels.ranges.RangedMatrix;
 final class BroadcastRanges {
     private static final int MOST_SINGLE_CELLS = 1 << 14;
 
-    private final Map<double[], Matrix> endsOf = new WeakHashMap<>();
+    private static final Step EXACT = new Step(List.of(), Step.EXACT);
+
+    private final Map<double[], Step> endsOf = new WeakHashMap<>();
+    private final KnownExtremes extremes = new KnownExtremes(this::endsOf);
 
     /** A recipe may cut a few cells from a row of them, which makes a new array. Those are found by their values. */
     private final Map<Double, double[]> singleCells = new HashMap<>();
@@ -32,7 +36,7 @@ final class BroadcastRanges {
 
     void add(RangedMatrix value) {
         if (value.isExact()) {
-            endsOf.put(value.value().values(), Step.EXACT);
+            endsOf.put(value.value().values(), EXACT);
             return;
         }
         List<double[]> rows = Stream.of(value.full(), value.kink())
@@ -43,7 +47,9 @@ final class BroadcastRanges {
         for (int row = 0; row < rows.size(); row++) {
             System.arraycopy(rows.get(row), 0, cells, row * value.size(), value.size());
         }
-        endsOf.put(value.value().values(), new Matrix(rows.size(), value.size(), cells));
+        double[] names = new double[value.size()];
+        Arrays.setAll(names, value::name);
+        endsOf.put(value.value().values(), ranged(new Matrix(rows.size(), value.size(), cells), names));
         if (singleCells.size() > MOST_SINGLE_CELLS) {
             singleCells.clear();
         }
@@ -52,9 +58,19 @@ final class BroadcastRanges {
             Range kink = value.kink().get(cell);
             if (full.isOpen()) {
                 singleCells.put(
-                        value.value().values()[cell], new double[] {full.low(), full.high(), kink.low(), kink.high()});
+                        value.value().values()[cell],
+                        new double[] {full.low(), full.high(), kink.low(), kink.high(), names[cell]});
             }
         }
+    }
+
+    private static Step ranged(Matrix ends, double[] names) {
+        return new Step(List.of(), ends, Matrix.row(names), Step.EXACT);
+    }
+
+    /** If the aggregate is an extreme, later checks know it for the same value as the row that it came from. */
+    RangedMatrix traced(Fragment aggregate, RangedMatrix ranges) {
+        return extremes.named(aggregate, ranges);
     }
 
     /** Empty if the recipe is too long, as one is that a loop carries on. */
@@ -68,7 +84,9 @@ final class BroadcastRanges {
         Map<Key, Integer> distinct = new HashMap<>();
         Map<RowExpr, Integer> positions = new IdentityHashMap<>();
         for (RowExpr node : nodes) {
-            Step step = new Step(node.inputs().stream().map(positions::get).toList(), endsOf(node));
+            Step sent = endsOf(node);
+            Step step = new Step(
+                    node.inputs().stream().map(positions::get).toList(), sent.ends(), sent.names(), extremes.of(node));
             positions.put(node, distinct.computeIfAbsent(new Key(node.lineage(), step), _ -> {
                 steps.add(step);
                 return steps.size() - 1;
@@ -83,19 +101,21 @@ final class BroadcastRanges {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private Matrix endsOf(RowExpr node) {
+    private Step endsOf(RowExpr node) {
         return CanonicalText.broadcastOf(node.op())
                 .filter(_ -> node != RowExpr.ONE)
                 .map(value -> Optional.ofNullable(endsOf.get(value.values())).orElseGet(() -> byValue(value.values())))
-                .orElse(Step.EXACT);
+                .orElse(EXACT);
     }
 
-    private Matrix byValue(double[] values) {
+    private Step byValue(double[] values) {
         double[] ends = new double[4 * values.length];
+        double[] names = new double[values.length];
         boolean ranged = false;
         boolean kinked = false;
         for (int cell = 0; cell < values.length; cell++) {
             double[] known = singleCells.get(values[cell]);
+            names[cell] = known == null ? CellNames.NONE : known[4];
             ranged |= known != null;
             kinked |= known != null && known[2] < known[3];
             for (int row = 0; row < 4; row++) {
@@ -103,6 +123,8 @@ final class BroadcastRanges {
             }
         }
         int rows = kinked ? 4 : 2;
-        return ranged ? new Matrix(rows, values.length, Arrays.copyOf(ends, rows * values.length)) : Step.EXACT;
+        return ranged
+                ? ranged(new Matrix(rows, values.length, Arrays.copyOf(ends, rows * values.length)), names)
+                : EXACT;
     }
 }

@@ -123,7 +123,7 @@ public final class MeasuredRanges implements RangeObserver {
                 ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
             }
         }
-        return ranges.build();
+        return broadcasts.traced(aggregate, ranges.build());
     }
 
     private boolean mayTrust(RangeCheck check, Place place) {

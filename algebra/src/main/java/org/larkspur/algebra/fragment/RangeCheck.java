@@ -43,9 +43,16 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
     /**
      * @param ends for a broadcast value that was rounded, a row each for its cells' least and greatest values, and perhaps
      *     two more for their kinks. Otherwise it has no rows.
+     * @param names no rows, or one with a name for each cell of a broadcast value that was rounded. Cells with one name are one value.
+     * @param extremes pairs of rows: a value for each column that was found as its extreme, and the name that it goes by
      */
-    public record Step(List<Integer> inputs, Matrix ends) {
+    public record Step(List<Integer> inputs, Matrix ends, Matrix names, Matrix extremes) {
         public static final Matrix EXACT = new Matrix(0, 0, new double[0]);
+        public static final int MOST_EXTREMES = 8;
+
+        public Step(List<Integer> inputs, Matrix ends) {
+            this(inputs, ends, EXACT, EXACT);
+        }
 
         public boolean isRanged() {
             return ends.rows() > 0;
@@ -80,7 +87,7 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         roots.forEach(root -> hash.add((long) root));
         for (Step step : steps) {
             step.inputs.forEach(input -> hash.add((long) input));
-            hash.add(step.ends.lineage());
+            hash.add(step.ends.lineage()).add(step.names.lineage()).add(step.extremes.lineage());
         }
         return hash.build();
     }
@@ -156,6 +163,14 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
                 default -> -1;
             };
             require(ends.rows() == 0 || ((ends.rows() == 2 || ends.rows() == 4) && ends.cols() == cells));
+            Matrix names = steps.get(at).names;
+            require(names.rows() == 0 || (names.rows() == 1 && ends.rows() > 0 && names.cols() == cells));
+            Matrix extremes = steps.get(at).extremes;
+            require(extremes.rows() == 0
+                    || (extremes.rows() % 2 == 0
+                            && extremes.rows() <= 2 * Step.MOST_EXTREMES
+                            && extremes.cols() == nodes[at].cols()
+                            && !nodes[at].inputs().isEmpty()));
             assign(nodes, at, steps.get(at).inputs, nodes[at].inputs());
         }
         return List.of(nodes);

@@ -23,6 +23,9 @@ public final class CellRanges {
             if (function.isTranscendental() && (x.isOpen() || !isShort(value))) {
                 full = ofLibrary(function, x, full);
             }
+            if (full.isOpen()) {
+                ranges.name(cell, CellNames.of(function, input.name(cell), x));
+            }
             if (full.isUnbounded() || (x.isOpen() && CellRules.bends(function, x))) {
                 ranges.both(cell, full);
             } else {
@@ -61,8 +64,6 @@ public final class CellRanges {
             return right;
         } else if (left == right && function == BinaryOp.MULTIPLY) {
             return binary(BinaryOp.POWER, left, RangedMatrix.exact(Matrix.scalar(2)), result);
-        } else if (left == right && cancels(function)) {
-            return withItself(function, left, result);
         }
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(result);
         boolean kinked = !left.kink().arePoints() || !right.kink().arePoints();
@@ -74,9 +75,26 @@ public final class CellRanges {
                 Range y = right.full().get(j);
                 boolean open = x.isOpen() || y.isOpen();
                 double value = result.values()[cell];
-                Range full = open ? CellRules.of(function, x, y) : Range.of(value);
+                boolean same = open && (left == right || left.isSame(i, right, j));
+                boolean opposite =
+                        open && value == 0 && left.name(i) != CellNames.NONE && left.name(i) == -right.name(j);
+                if (function == BinaryOp.ADD ? opposite : same && cancels(function)) {
+                    ranges.both(cell, withItself(function, x, value));
+                    continue;
+                } else if (same && (function == BinaryOp.MIN || function == BinaryOp.MAX)) {
+                    ranges.copy(cell, left, i);
+                    continue;
+                }
+                Range full = !open
+                        ? Range.of(value)
+                        : same && function == BinaryOp.MULTIPLY
+                                ? CellRules.of(BinaryOp.POWER, x, Range.of(2))
+                                : CellRules.of(function, x, y);
                 if (function == BinaryOp.POWER && powerRounds(x, y, value)) {
                     full = full.widened(LIBRARY);
+                }
+                if (full.isOpen()) {
+                    ranges.name(cell, CellNames.of(function, left.name(i), x, right.name(j), y));
                 }
                 if (full.isUnbounded() || (open && CellRules.bends(function, x, y))) {
                     ranges.both(cell, full);
@@ -107,22 +125,26 @@ public final class CellRanges {
 
     private static boolean cancels(BinaryOp function) {
         return switch (function) {
-            case SUBTRACT, DIVIDE, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, EQUAL, NOT_EQUAL, XOR -> true;
-            case ADD, MULTIPLY, POWER, MODULO, INTEGER_DIVIDE, MIN, MAX, AND, OR -> false;
+            case ADD, MULTIPLY, POWER, MIN, MAX, AND, OR -> false;
+            case SUBTRACT,
+                    DIVIDE,
+                    MODULO,
+                    INTEGER_DIVIDE,
+                    LESS,
+                    LESS_OR_EQUAL,
+                    GREATER,
+                    GREATER_OR_EQUAL,
+                    EQUAL,
+                    NOT_EQUAL,
+                    XOR -> true;
         };
     }
 
-    private static RangedMatrix withItself(BinaryOp function, RangedMatrix operand, Matrix result) {
-        RangedMatrix.Builder ranges = new RangedMatrix.Builder(result);
-        for (int cell = 0; cell < operand.size(); cell++) {
-            Range x = operand.full().get(cell);
-            if (function.isLogical() && x.isAnything()) {
-                ranges.both(cell, Range.truth(false, true));
-            } else if (!function.isLogical() && (x.isUnbounded() || (function == BinaryOp.DIVIDE && x.holds(0)))) {
-                ranges.both(cell, Range.ANYTHING);
-            }
+    private static Range withItself(BinaryOp function, Range x, double result) {
+        if (function.isLogical()) {
+            return x.isAnything() ? Range.truth(false, true) : Range.of(result);
         }
-        return ranges.build();
+        return x.isUnbounded() || (!function.adds() && x.holds(0)) ? Range.ANYTHING : Range.of(result);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -159,6 +181,10 @@ public final class CellRanges {
                 int j = ifFalse.repeatedAt(row, col);
                 Range full = CellRules.choice(
                         condition, ifTrue.full().get(i), ifFalse.full().get(j));
+                if (full.isOpen()) {
+                    double tested = test.name(test.repeatedAt(row, col));
+                    ranges.name(cell, CellNames.ofChoice(tested, condition, ifTrue.name(i), ifFalse.name(j)));
+                }
                 ranges.full(cell, full);
                 ranges.kink(
                         cell,

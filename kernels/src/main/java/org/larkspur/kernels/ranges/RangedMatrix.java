@@ -1,5 +1,6 @@
 package org.larkspur.kernels.ranges;
 
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Matrix;
 
@@ -7,10 +8,16 @@ import org.larkspur.algebra.Matrix;
  * A matrix with two ranges for each cell. Ranges forget that errors are related, so the full one is far too wide to vouch
  * by. It only tells whether a step is nearly linear. Where one is not, the kink becomes the full range, since a perturbed
  * run may pass such a step by luck. One object stands for one value, so that its difference from itself is zero.
+ *
+ * @param names the {@link CellNames} of the cells whose ranges are open, or null if none has one
  */
-public record RangedMatrix(Matrix value, Ends full, Ends kink) {
+@SuppressWarnings("ArrayRecordComponent")
+public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
+    public RangedMatrix(Matrix value, Ends full, Ends kink) {
+        this(value, full, kink, null);
+    }
+
     /** The ranges of all cells. They are points if both arrays are the same object. */
-    @SuppressWarnings("ArrayRecordComponent")
     public record Ends(double[] low, double[] high) {
         public static Ends at(Matrix value) {
             return new Ends(value.values(), value.values());
@@ -30,6 +37,7 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
         private final Matrix value;
         private Ends full;
         private Ends kink;
+        private double[] names;
 
         public Builder(Matrix value) {
             this.value = value;
@@ -50,6 +58,20 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
             kink(cell, range);
         }
 
+        public void name(int cell, double name) {
+            if (name != CellNames.NONE) {
+                names = names == null ? new double[value.values().length] : names;
+                names[cell] = name;
+            }
+        }
+
+        /** Makes the cell the same value as one of another matrix. */
+        public void copy(int cell, RangedMatrix source, int from) {
+            full(cell, source.full.get(from));
+            kink(cell, source.kink.get(from));
+            name(cell, source.name(from));
+        }
+
         private Ends set(Ends ends, int cell, Range range) {
             if (!range.isOpen()) {
                 return ends;
@@ -62,7 +84,7 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
         }
 
         public RangedMatrix build() {
-            return new RangedMatrix(value, full, kink);
+            return new RangedMatrix(value, full, kink, full.arePoints() ? null : names);
         }
     }
 
@@ -85,6 +107,47 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
         return full.arePoints();
     }
 
+    public double name(int cell) {
+        if (!(full.low[cell] < full.high[cell])) {
+            return CellNames.ofExact(value.values()[cell]);
+        }
+        return names == null ? CellNames.NONE : names[cell];
+    }
+
+    /** Whether every engine has one value in the two cells. */
+    public boolean isSame(int cell, RangedMatrix other, int otherCell) {
+        return Double.compare(value.values()[cell] + 0.0, other.value.values()[otherCell] + 0.0) == 0
+                && name(cell) != CellNames.NONE
+                && name(cell) == other.name(otherCell);
+    }
+
+    public RangedMatrix withNames(double[] given) {
+        return new RangedMatrix(value, full, kink, given);
+    }
+
+    /**
+     * Gives each open cell that has no name a new one. The others get their values, so that an operator can be run on the names.
+     *
+     * @param position is the same for cells that are one value
+     */
+    public RangedMatrix named(long origin, IntUnaryOperator position) {
+        if (isExact()) {
+            return this;
+        }
+        double[] all = value.values().clone();
+        for (int cell = 0; cell < all.length; cell++) {
+            if (full.low[cell] < full.high[cell]) {
+                all[cell] = name(cell) == CellNames.NONE ? CellNames.of(origin, position.applyAsInt(cell)) : name(cell);
+            }
+        }
+        return withNames(all);
+    }
+
+    /** The cell, or its mirror image if that comes first. */
+    public int inUpperTriangle(int cell) {
+        return Math.min(cell, cell % cols() * cols() + cell / cols());
+    }
+
     public int rows() {
         return value.rows();
     }
@@ -105,7 +168,11 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
     /** After a step that only moves, drops or repeats cells. */
     public RangedMatrix rearranged(UnaryOperator<Matrix> step) {
         Matrix moved = step.apply(value);
-        return new RangedMatrix(moved, rearranged(full, moved, step), rearranged(kink, moved, step));
+        return new RangedMatrix(
+                moved,
+                rearranged(full, moved, step),
+                rearranged(kink, moved, step),
+                names == null ? null : step.apply(shaped(names)).values());
     }
 
     private Ends rearranged(Ends ends, Matrix moved, UnaryOperator<Matrix> step) {

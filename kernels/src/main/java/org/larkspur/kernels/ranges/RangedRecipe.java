@@ -21,8 +21,8 @@ import org.larkspur.kernels.dense.Products;
 
 /** The steps of a {@link RangeCheck} that engines may round differently. The others are its leaves, which the scan computes. */
 public final class RangedRecipe {
-    /** A value, two ranges, and as much again for what a step makes on its way. */
-    private static final int DOUBLES_OF_A_CELL = 10;
+    /** A value, two ranges and a name, and as much again for what a step makes on its way. */
+    private static final int DOUBLES_OF_A_CELL = 12;
 
     private static final int FLOPS_OF_A_CELL = 200;
     private static final int PRODUCTS_OF_A_PRODUCT = 6;
@@ -54,6 +54,7 @@ public final class RangedRecipe {
         for (int root = 0; root < check.roots().size(); root++) {
             used[roots.get(root)] |= root < check.fragment().operands().size() || isRounded(root);
         }
+        boolean broadcastsRanges = check.steps().stream().anyMatch(RangeCheck.Step::isRanged);
         for (int at = nodes.size() - 1; at >= 0; at--) {
             RowOp op = nodes.get(at).op();
             if (!used[at]) {
@@ -61,25 +62,32 @@ public final class RangedRecipe {
             }
             cellsPerRow += nodes.get(at).cols();
             if (rounded[at] || op instanceof RowOp.Constant) {
-                check.steps().get(at).inputs().forEach(input -> used[input] = true);
-                Matrix ends = check.steps().get(at).ends();
+                RangeCheck.Step step = check.steps().get(at);
+                step.inputs().forEach(input -> used[input] = true);
+                int origin = at;
                 broadcasts[at] = CanonicalText.broadcastOf(op)
-                        .map(value -> ranged(value, ends))
+                        .map(value -> ranged(value, step).named(-1L - origin, cell -> cell))
                         .orElse(null);
                 factorCells += broadcasts[at] == null ? 0 : broadcasts[at].size();
+                // An extreme has the bits that the scan gave its row. It matters only beside a broadcast value.
+                if (broadcastsRanges && step.extremes().rows() > 0) {
+                    leaves.add(at);
+                }
             } else {
                 leaves.add(at);
             }
         }
     }
 
-    private static RangedMatrix ranged(Matrix value, Matrix ends) {
+    private static RangedMatrix ranged(Matrix value, RangeCheck.Step step) {
+        Matrix ends = step.ends();
         IntFunction<double[]> row = at -> Arrays.copyOfRange(ends.values(), at * ends.cols(), (at + 1) * ends.cols());
         RangedMatrix.Ends points = RangedMatrix.Ends.at(value);
         return new RangedMatrix(
                 value,
                 ends.rows() < 2 ? points : new RangedMatrix.Ends(row.apply(0), row.apply(1)),
-                ends.rows() < 4 ? points : new RangedMatrix.Ends(row.apply(2), row.apply(3)));
+                ends.rows() < 4 ? points : new RangedMatrix.Ends(row.apply(2), row.apply(3)),
+                step.names().rows() == 0 ? null : step.names().values());
     }
 
     /** Whether engines may disagree on one of the fragment's roots. */
@@ -128,7 +136,16 @@ public final class RangedRecipe {
                 RangedMatrix[] inputs = check.steps().get(at).inputs().stream()
                         .map(input -> values[input])
                         .toArray(RangedMatrix[]::new);
-                values[at] = apply(nodes.get(at), inputs, broadcasts[at], rows);
+                int cols = nodes.get(at).cols();
+                // Only cells of one row ever meet, so all rows can use the same names.
+                RangedMatrix ranges =
+                        apply(nodes.get(at), inputs, broadcasts[at], rows).named(at, cell -> cell % cols);
+                values[at] = values[at] == null
+                        ? ranges
+                        : atExtremes(
+                                ranges,
+                                values[at].value(),
+                                check.steps().get(at).extremes());
             }
         }
         return roots.stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
@@ -139,15 +156,14 @@ public final class RangedRecipe {
         return switch (node.op()) {
             case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], Cellwise.map(function, first));
             case RowOp.Binary(BinaryOp function) ->
-                isBelowMaximum(node)
-                        ? belowMaximum(in[0], in[1])
-                        : CellRanges.binary(function, in[0], in[1], Cellwise.zip(function, first, in[1].value()));
+                CellRanges.binary(function, in[0], in[1], Cellwise.zip(function, first, in[1].value()));
             case RowOp.Choose _ -> {
                 IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at].value(), rows, node.cols());
                 yield CellRanges.choice(
                         in[0], in[1], in[2], Cellwise.choose(whole.apply(0), whole.apply(1), whole.apply(2)));
             }
-            case RowOp.Product(Matrix weights) -> SumRanges.ofProduct(in[0], factor, Products.times(first, weights));
+            case RowOp.Product(Matrix weights) ->
+                ShortSums.inProduct(in[0], factor, SumRanges.ofProduct(in[0], factor, Products.times(first, weights)));
             case RowOp.Fold(RowFold function) ->
                 SumRanges.ofRows(
                         function,
@@ -167,37 +183,29 @@ public final class RangedRecipe {
         };
     }
 
-    private static boolean isBelowMaximum(RowExpr node) {
-        return node.op().equals(new RowOp.Binary(BinaryOp.SUBTRACT))
-                && node.input(1).op().equals(new RowOp.Fold(RowFold.MAX))
-                && node.input(1).input(0).equals(node.input(0));
-    }
-
-    /** The first step of a softmax. A cell that is its row's greatest in every engine is exactly zero. */
-    private static RangedMatrix belowMaximum(RangedMatrix cells, RangedMatrix maxima) {
-        Matrix value = Cellwise.zip(BinaryOp.SUBTRACT, cells.value(), maxima.value());
-        RangedMatrix plain = CellRanges.binary(BinaryOp.SUBTRACT, cells, maxima, value);
-        RangedMatrix.Builder ranges = new RangedMatrix.Builder(value);
-        for (int row = 0; row < value.rows(); row++) {
-            int from = row * value.cols();
-            double least = maxima.full().get(row).low();
-            long rivals = IntStream.range(from, from + value.cols())
-                    .filter(cell -> cells.full().high()[cell] >= least)
-                    .count();
-            for (int cell = from; cell < from + value.cols(); cell++) {
-                if (rivals != 1
-                        || value.values()[cell] != 0
-                        || Double.isInfinite(plain.full().get(cell).width())) {
-                    ranges.full(cell, plain.full().get(cell));
-                    ranges.kink(cell, plain.kink().get(cell));
+    /** Gives the cells from which the extremes came their values and names. */
+    private static RangedMatrix atExtremes(RangedMatrix ranges, Matrix scanned, Matrix extremes) {
+        double[] values = ranges.value().values().clone();
+        RangedMatrix.Builder found = new RangedMatrix.Builder(ranges.shaped(values));
+        double[] names = new double[values.length];
+        for (int cell = 0; cell < values.length; cell++) {
+            int col = cell % ranges.cols();
+            for (int row = 0; row < extremes.rows() && ranges.full().get(cell).isOpen(); row += 2) {
+                if (scanned.values()[cell] == extremes.get(row, col) && extremes.get(row + 1, col) != CellNames.NONE) {
+                    values[cell] = extremes.get(row, col);
+                    names[cell] = extremes.get(row + 1, col);
                 }
             }
         }
-        return ranges.build();
+        for (int cell = 0; cell < values.length; cell++) {
+            found.copy(cell, ranges, cell);
+            found.name(cell, names[cell]);
+        }
+        return found.build();
     }
 
     private static RangedMatrix sideBySide(RangedMatrix[] parts, int rows, int cols) {
-        double[][] all = new double[5][rows * cols];
+        double[][] all = new double[6][rows * cols];
         int placed = 0;
         for (RangedMatrix part : parts) {
             double[][] own = {
@@ -205,7 +213,8 @@ public final class RangedRecipe {
                 part.full().low(),
                 part.full().high(),
                 part.kink().low(),
-                part.kink().high()
+                part.kink().high(),
+                part.names() == null ? new double[part.size()] : part.names()
             };
             for (int row = 0; row < rows; row++) {
                 int from = part.rows() == 1 ? 0 : row * part.cols();
@@ -220,6 +229,7 @@ public final class RangedRecipe {
         return new RangedMatrix(
                 value,
                 new RangedMatrix.Ends(all[1], all[2]),
-                kinked ? new RangedMatrix.Ends(all[3], all[4]) : RangedMatrix.Ends.at(value));
+                kinked ? new RangedMatrix.Ends(all[3], all[4]) : RangedMatrix.Ends.at(value),
+                all[5]);
     }
 }

@@ -24,7 +24,10 @@ public final class SumRanges {
             int to = from + input.cols();
             double value = result.values()[row];
             switch (function) {
-                case SUM -> sum(input, from, to, value, ranges, row);
+                case SUM -> {
+                    sum(input, from, to, value, ranges, row);
+                    ranges.name(row, input.isExact() ? CellNames.NONE : ShortSums.nameOf(input, from, to));
+                }
                 case PRODUCT -> product(input, from, to, value, ranges, row);
                 case MIN, MAX ->
                     extreme(function == RowFold.MAX ? BinaryOp.MAX : BinaryOp.MIN, input, from, to, value, ranges, row);
@@ -99,15 +102,31 @@ public final class SumRanges {
         }
         ranges.full(at, full);
         ranges.kink(at, contested ? full : kink);
+        ranges.name(at, nameOfWinner(input, from, to, full));
+    }
+
+    /** That of the cells which may be the extreme, if they are all one value. */
+    private static double nameOfWinner(RangedMatrix input, int from, int to, Range extreme) {
+        int winner = -1;
+        for (int cell = from; cell < to; cell++) {
+            if (input.full().get(cell).meets(extreme)) {
+                if (winner >= 0 && !input.isSame(cell, input, winner)) {
+                    return CellNames.NONE;
+                }
+                winner = cell;
+            }
+        }
+        return winner < 0 ? CellNames.NONE : input.name(winner);
     }
 
     /** The positions that may hold the extreme, given the one that does here. They count from 1. */
     private static Range rivals(RangedMatrix input, int from, int to, int position) {
         Range positions = Range.of(position);
-        Range best = input.full().get(from + Math.clamp(position - 1, 0, to - from - 1));
+        int winner = from + Math.clamp(position - 1, 0, to - from - 1);
+        Range best = input.full().get(winner);
         for (int cell = from; cell < to; cell++) {
             Range other = input.full().get(cell);
-            if ((best.isOpen() || other.isOpen()) && best.meets(other)) {
+            if ((best.isOpen() || other.isOpen()) && best.meets(other) && !input.isSame(cell, input, winner)) {
                 positions = positions.with(cell - from + 1);
             }
         }

@@ -61,7 +61,13 @@ final class Ordering {
                         "order",
                         target.rows(),
                         positions ? 1 : target.cols(),
-                        RangeRules.order(keys.length == 0 ? 0 : (int) keys[0] - 1, direction < 0, positions, recipe),
+                        RangeRules.order(
+                                Arrays.stream(keys)
+                                        .mapToInt(key -> (int) key - 1)
+                                        .toArray(),
+                                direction < 0,
+                                positions,
+                                recipe),
                         target)
                 .discreteIf(positions);
     }

@@ -1,8 +1,9 @@
 package org.larkspur.language.operator;
 
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -11,9 +12,12 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.kernels.ranges.CellNames;
 import org.larkspur.kernels.ranges.CellRanges;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.RankedRows;
+import org.larkspur.kernels.ranges.ShortSums;
 import org.larkspur.kernels.ranges.SolverRanges;
 import org.larkspur.kernels.ranges.SumRanges;
 import org.larkspur.language.value.RangeRule;
@@ -62,7 +66,13 @@ public final class RangeRules {
     }
 
     static Supplier<Matrix> product(Supplier<Matrix> recipe) {
-        return ruled("%*%", recipe, step -> SumRanges.ofProduct(step.input(0), step.input(1), step.result()));
+        return ruled(
+                "%*%",
+                recipe,
+                step -> ShortSums.inProduct(
+                        step.input(0),
+                        step.input(1),
+                        SumRanges.ofProduct(step.input(0), step.input(1), step.result())));
     }
 
     static Supplier<Matrix> fold(RowFold function, Axis axis, Supplier<Matrix> recipe) {
@@ -84,7 +94,7 @@ public final class RangeRules {
 
     /** Two cells of one matrix are two values, even if they are equal here. */
     static Supplier<Matrix> slice(Span.Range down, Span.Range across, Supplier<Matrix> recipe) {
-        return RangeRule.MONOTONE.beside(List.of(down, across), recipe);
+        return RangeRule.MOVES.beside(List.of(down, across), recipe);
     }
 
     /** Of two codes and a weight. */
@@ -124,11 +134,23 @@ public final class RangeRules {
 
     /** Of values and shares. A share that was rounded may pick another rank. */
     public static Supplier<Matrix> quantiles(Supplier<Matrix> recipe) {
-        return ruled(
-                "quantile",
-                recipe,
-                step -> widened(
-                        RangeRule.MONOTONE.of(step), 0, _ -> !step.input(1).isExact()));
+        return ruled("quantile", recipe, step -> {
+            RangedMatrix ranges =
+                    widened(RangeRule.MONOTONE.of(step), 0, _ -> !step.input(1).isExact());
+            if (ranges.isExact() || !step.input(1).isExact()) {
+                return ranges;
+            }
+            RangedMatrix input = step.input(0);
+            RankedRows ranked = new RankedRows(input, new int[] {0}, false);
+            Map<Double, Double> names = new HashMap<>();
+            IntStream.range(0, input.rows())
+                    .filter(ranked::isSettled)
+                    .map(ranked::rowAt)
+                    .forEach(row -> names.put(input.value().get(row, 0), input.name(row)));
+            return ranges.withNames(Arrays.stream(step.result().values())
+                    .map(value -> names.getOrDefault(value, CellNames.NONE))
+                    .toArray());
+        });
     }
 
     public static Supplier<Matrix> distribution(String name, Supplier<Matrix> recipe) {
@@ -137,21 +159,18 @@ public final class RangeRules {
 
     /** Down each column. Every engine goes in the same order. */
     public static Supplier<Matrix> running(BinaryOp function, Supplier<Matrix> recipe) {
-        return function != BinaryOp.MULTIPLY
-                ? RangeRule.MONOTONE.beside(function, recipe)
-                : ruled("cumprod", recipe, step -> runningProduct(step.input(0), step.result()));
+        return ruled(List.of("running", function), recipe, step -> running(function, step.input(0), step.result()));
     }
 
-    private static RangedMatrix runningProduct(RangedMatrix input, Matrix result) {
+    private static RangedMatrix running(BinaryOp function, RangedMatrix input, Matrix result) {
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(result);
-        RangedMatrix product = null;
+        RangedMatrix soFar = null;
         for (int row = 0; row < input.rows() && !input.isExact(); row++) {
             int from = row * input.cols();
-            RangedMatrix factor = input.rearranged(cells -> rowOf(cells, from));
-            product = row == 0 ? factor : CellRanges.binary(BinaryOp.MULTIPLY, product, factor, rowOf(result, from));
+            RangedMatrix next = input.rearranged(cells -> rowOf(cells, from));
+            soFar = row == 0 ? next : CellRanges.binary(function, soFar, next, rowOf(result, from));
             for (int col = 0; col < input.cols(); col++) {
-                ranges.full(from + col, product.full().get(col));
-                ranges.kink(from + col, product.kink().get(col));
+                ranges.copy(from + col, soFar, col);
             }
         }
         return ranges.build();
@@ -164,43 +183,40 @@ public final class RangeRules {
     /**
      * Rows whose keys are within rounding of each other may change places. A single column comes out the same either way.
      *
-     * @param key the first column that is sorted by, from 0
+     * @param keys the columns that are sorted by, from 0
      */
-    public static Supplier<Matrix> order(int key, boolean decreasing, boolean positions, Supplier<Matrix> recipe) {
-        return ruled("order", recipe, step -> {
+    public static Supplier<Matrix> order(int[] keys, boolean decreasing, boolean positions, Supplier<Matrix> recipe) {
+        return ruled(List.of(Arrays.toString(keys), decreasing, positions), recipe, step -> {
             RangedMatrix input = step.input(0);
-            RangedMatrix sorted = RangeRule.MONOTONE.of(step);
-            if (input.isExact() || (input.cols() == 1 && !positions)) {
-                return sorted;
+            if (input.isExact()) {
+                return RangedMatrix.exact(step.result());
             }
-            Comparator<Integer> ascending =
-                    Comparator.comparingDouble(cell -> input.value().values()[cell]);
-            List<Range> keys = IntStream.range(0, input.rows())
-                    .mapToObj(row -> row * input.cols() + key)
-                    .sorted(decreasing ? ascending.reversed() : ascending)
-                    .map(input.full()::get)
+            RangedMatrix sorted = RangeRule.MONOTONE.of(step);
+            RankedRows ranked = new RankedRows(input, keys, decreasing);
+            List<Range> columns = IntStream.range(0, sorted.cols())
+                    .mapToObj(col -> positions ? new Range(1, input.rows()) : rangeOfColumn(input, col))
                     .toList();
             RangedMatrix.Builder ranges = new RangedMatrix.Builder(step.result());
             for (int cell = 0; cell < sorted.size(); cell++) {
                 int rank = cell / sorted.cols();
-                boolean tied = (rank > 0 && mayTie(keys.get(rank - 1), keys.get(rank)))
-                        || (rank + 1 < keys.size() && mayTie(keys.get(rank), keys.get(rank + 1)));
-                Range any = positions ? new Range(1, input.rows()) : rangeOfColumn(input, cell % input.cols(), tied);
-                boolean moves = tied && (positions || cell % input.cols() != key);
-                ranges.full(cell, moves ? any : sorted.full().get(cell));
-                ranges.kink(cell, moves ? any : sorted.kink().get(cell));
+                int col = cell % sorted.cols();
+                if (ranked.isSettled(rank)) {
+                    if (!positions) {
+                        ranges.copy(cell, input, ranked.rowAt(rank) * input.cols() + col);
+                    }
+                } else if (!positions && col == keys[0]) {
+                    ranges.copy(cell, sorted, cell);
+                } else {
+                    ranges.both(cell, columns.get(col));
+                }
             }
             return ranges.build();
         });
     }
 
-    private static boolean mayTie(Range one, Range other) {
-        return (one.isOpen() || other.isOpen()) && one.low() <= other.high() && other.low() <= one.high();
-    }
-
-    private static Range rangeOfColumn(RangedMatrix input, int col, boolean wanted) {
+    private static Range rangeOfColumn(RangedMatrix input, int col) {
         Range all = input.full().get(col);
-        for (int row = 1; wanted && row < input.rows(); row++) {
+        for (int row = 1; row < input.rows(); row++) {
             all = all.with(input.full().get(row * input.cols() + col));
         }
         return all;

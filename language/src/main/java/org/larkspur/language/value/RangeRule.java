@@ -6,7 +6,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
-/** Gives the ranges of a central operator's result. An operator that names no rule is taken to be {@link #MONOTONE}. */
+/** Gives the ranges of a central operator's result. An operator that names no rule is taken to be one that {@link #MOVES} cells. */
 @FunctionalInterface
 public interface RangeRule {
     /** For a step that rounds nothing, or rounds alike everywhere, and only rises or only falls with its inputs. */
@@ -24,6 +24,12 @@ public interface RangeRule {
         return ranges.build();
     };
 
+    /** For a step that only moves, drops or repeats cells. They keep their names. */
+    RangeRule MOVES = step -> {
+        RangedMatrix ranges = MONOTONE.of(step);
+        return ranges.isExact() ? ranges : ranges.withNames(step.onNames());
+    };
+
     RangedMatrix of(Step step);
 
     /** One operator, once its result is known. */
@@ -34,6 +40,9 @@ public interface RangeRule {
 
         /** The results of the same operator on all its inputs' low ends, and on all their high ends. */
         RangedMatrix.Ends onEnds(Function<RangedMatrix, RangedMatrix.Ends> which);
+
+        /** Likewise on their cells' names. */
+        double[] onNames();
     }
 
     /**

@@ -10,6 +10,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.ShortSums;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
 
@@ -63,7 +64,7 @@ public final class RangeTracker {
 
         /** Its memory, in doubles. */
         long cells() {
-            return ranges == null ? 0 : (ranges.kink().arePoints() ? 2L : 4L) * ranges.size() * (inLoop ? 2 : 1);
+            return ranges == null ? 0 : (ranges.kink().arePoints() ? 3L : 5L) * ranges.size() * (inLoop ? 2 : 1);
         }
     }
 
@@ -88,7 +89,7 @@ public final class RangeTracker {
         if (node.kind == Lazy.Kind.DESCRIBED) {
             for (int i = 0; i < inputs.length; i++) {
                 if (node.inputs[i].value instanceof Matrix sent) {
-                    observer.broadcasts(new RangedMatrix(sent, inputs[i].full(), inputs[i].kink()));
+                    observer.broadcasts(new RangedMatrix(sent, inputs[i].full(), inputs[i].kink(), inputs[i].names()));
                 }
             }
         } else if (node.value instanceof Matrix result) {
@@ -113,8 +114,7 @@ public final class RangeTracker {
                 .filter(input -> input != null && input.value() == result)
                 .filter(_ -> ruled == null)
                 .findFirst()
-                .orElseGet(
-                        () -> (ruled == null ? RangeRule.MONOTONE : ruled.rule()).of(new Rerun(node, inputs, result)));
+                .orElseGet(() -> (ruled == null ? RangeRule.MOVES : ruled.rule()).of(new Rerun(node, inputs, result)));
         if (ranges.isExact()) {
             track.origin = 0;
             track.restsOnLoop = false;
@@ -132,15 +132,22 @@ public final class RangeTracker {
                     inputs[i] != null && inputs[i].isExact() ? contentOf(inputs[i].value()) : originOf(node.inputs[i]));
         }
         track.origin = origin;
+        boolean symmetric =
+                ruled != null && ruled.operator().equals("%*%") && ShortSums.areTransposes(inputs[0], inputs[1]);
+        track.ranges = ranges.named(origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
     }
 
     void answered(Lazy<Matrix> node, Fragment fragment) {
         Track track = inherited(node);
         RangedMatrix ranges = observer.aggregate(
                 fragment, node.value, new RangeObserver.Place(node.line, track.inLoop, track.restsOnLoop));
-        track.ranges = ranges.isExact() ? null : ranges;
         track.origin =
                 ranges.isExact() ? 0 : mix(track.origin, fragment.lineage().a());
+        boolean symmetric =
+                fragment instanceof Fragment.Cross cross && cross.left().equals(cross.right());
+        track.ranges = ranges.isExact()
+                ? null
+                : ranges.named(track.origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
         track.restsOnLoop &= !ranges.isExact();
     }
 
@@ -246,7 +253,7 @@ public final class RangeTracker {
                 cut.full(cell, near);
             }
         }
-        return cut.build();
+        return cut.build().withNames(ranges.names());
     }
 
     private static long contentOf(Matrix value) {
@@ -299,6 +306,11 @@ public final class RangeTracker {
                 }
                 return RangedMatrix.anything(result).full();
             }
+        }
+
+        @Override
+        public double[] onNames() {
+            return on(input -> input.isExact() ? input.value().values() : input.names());
         }
 
         @SuppressWarnings("unchecked")

@@ -19,6 +19,12 @@ final class RangeChecks {
                 .setAllowance(Matrices.broadcast(check.allowance()));
         for (RangeCheck.Step step : check.steps()) {
             Wire.RangeCheck.Step.Builder one = Wire.RangeCheck.Step.newBuilder().addAllInputs(step.inputs());
+            if (step.names().rows() > 0) {
+                one.setNames(Matrices.broadcast(step.names()));
+            }
+            if (step.extremes().rows() > 0) {
+                one.setExtremes(Matrices.broadcast(step.extremes()));
+            }
             wire.addSteps(step.isRanged() ? one.setEnds(Matrices.broadcast(step.ends())) : one);
         }
         return wire;
@@ -30,7 +36,9 @@ final class RangeChecks {
         List<RangeCheck.Step> steps = wire.getStepsList().stream()
                 .map(step -> new RangeCheck.Step(
                         List.copyOf(step.getInputsList()),
-                        step.hasEnds() ? Matrices.decode(step.getEnds()) : RangeCheck.Step.EXACT))
+                        step.hasEnds() ? Matrices.decode(step.getEnds()) : RangeCheck.Step.EXACT,
+                        step.hasNames() ? Matrices.decode(step.getNames()) : RangeCheck.Step.EXACT,
+                        step.hasExtremes() ? Matrices.decode(step.getExtremes()) : RangeCheck.Step.EXACT))
                 .toList();
         return new RangeCheck(
                 fragments.get(wire.getFragment()),
