@@ -23,6 +23,7 @@ import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
+import org.larkspur.language.Fork;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
 import org.larkspur.language.Rounding;
@@ -43,6 +44,9 @@ final class RangeVerification {
     private final ReplySource source;
     private final AggregateHistory history = new AggregateHistory();
     private PlannedRun own;
+
+    /** Of the last replay that got to the end. */
+    private List<Fork> forks = List.of();
 
     /** Leaves every value as it is. */
     private record Ranged(Optional<RangeObserver> ranges) implements Rounding {
@@ -81,14 +85,14 @@ final class RangeVerification {
     }
 
     /** The verdict on the runs that were started last, unless the ranges refute it, or prove the result after all. */
-    AccuracyVerdict review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
+    BothArms.Path review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
         AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
                 ? refutation(tolerance).orElse(verdict)
                 : verdict;
         reviewed =
                 reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance).orElse(reviewed) : reviewed;
         MemoryAccount.current().hold(this, 0);
-        return reviewed;
+        return new BothArms.Path(reviewed, forks, own.reordered());
     }
 
     private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
@@ -168,6 +172,7 @@ final class RangeVerification {
             while (true) {
                 switch (execution.advance()) {
                     case Progress.Finished finished -> {
+                        forks = execution.forks();
                         return Optional.of(finished);
                     }
                     case Progress.Waiting(List<Demand> demands) -> {

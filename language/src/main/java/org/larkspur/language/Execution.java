@@ -21,4 +21,10 @@ public interface Execution {
 
     /** The lines so far that took a size, an index or a loop's count from the data, each once and in the order met. */
     List<Integer> linesSizedByData();
+
+    /** Makes it take these arms, whatever their conditions say. */
+    void follow(Map<Fork.Visit, Boolean> arms);
+
+    /** Once a run that carries ranges has ended: the other branches whose conditions they left open, in order. */
+    List<Fork> forks();
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -14,6 +15,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
+import org.larkspur.language.Fork;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.kept.LiveValue;
@@ -101,6 +103,12 @@ public final class PlannedRun {
     /** From now on each aggregate, as the script wrote it, is settled through what the listener makes of it. */
     public PlannedRun through(UnaryOperator<Demand> newListener) {
         listener = newListener;
+        return this;
+    }
+
+    /** From now on the script takes these arms of its branches. */
+    public PlannedRun along(Map<Fork.Visit, Boolean> arms) {
+        execution.follow(arms);
         return this;
     }
 

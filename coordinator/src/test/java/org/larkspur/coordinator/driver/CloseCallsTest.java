@@ -15,7 +15,7 @@ class CloseCallsTest {
 
     private final MemoryConsortium consortium = new MemoryConsortium().atLenders("X", table(1, (_, _) -> 0x1p-10));
 
-    /** The sum is exact, but a twin cannot know that. So {@code wander} is 0 in the script, and a half in size in a twin. */
+    /** The sum is exact, but a twin cannot know that, and only a check of ranges tells. So {@code wander} is 0 in the script, and a half in size in a twin. */
     private final Scripts scripts = new Scripts(consortium, """
             s = sum(read('X')); exact = nrow(read('X')) / 1024; wander = ((s > exact) - (s < exact)) / 2
             B = 1 + wander * 2e-11
@@ -25,13 +25,22 @@ class CloseCallsTest {
     @ParameterizedTest
     @ValueSource(strings = {WHILE, IDLING})
     void aLoopThatMightHaveStoppedSoonerIsRefused(String loop) {
+        consortium.admitsRangeChecks = false;
         scripts.assertFails("goal = 0.4; step = 1e-8; " + loop, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {WHILE, IDLING})
     void aLoopThatMightHaveGoneOnIsRefused(String loop) {
+        consortium.admitsRangeChecks = false;
         scripts.assertFails("goal = 2.5; step = 1e-8; " + loop, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WHILE, IDLING})
+    void sitesThatConfirmTheSumToBeExactLeaveNoCloseCall(String loop) throws InterruptedException {
+        scripts.assertRight("goal = 0.4; step = 1e-8; " + loop);
+        scripts.assertRight("goal = 2.5; step = 1e-8; " + loop);
     }
 
     @Test

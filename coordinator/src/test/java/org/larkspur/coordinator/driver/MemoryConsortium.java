@@ -55,6 +55,7 @@ final class MemoryConsortium implements Consortium {
     final Map<SiteId, Map<Lineage, RowExpr>> kept = new HashMap<>();
     final Map<SiteId, List<Fragment>> received = new HashMap<>();
     boolean sharesTables;
+    boolean admitsRangeChecks = true;
     SiteRates rates = SiteRates.ASSUMED;
     int roundTrips;
     int rangeChecks;
@@ -169,12 +170,17 @@ final class MemoryConsortium implements Consortium {
         rangeChecks += work.checks().size();
         received.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(work.fragments());
         List<Answer> answers = work.fragments().stream()
-                .map(fragment -> work.checks().stream()
-                                .anyMatch(check -> check.fragment().equals(fragment)
-                                        && !refuses.test(fragment)
-                                        && fails(check, sites.get(site)))
-                        ? Refusal.ROUNDING_DECIDES
-                        : answer(site, fragment, before, held))
+                .map(fragment -> {
+                    List<RangeCheck> checks = work.checks().stream()
+                            .filter(check -> check.fragment().equals(fragment) && !refuses.test(fragment))
+                            .toList();
+                    if (!checks.isEmpty() && !admitsRangeChecks) {
+                        return Refusal.NOT_ADMITTED;
+                    }
+                    return checks.stream().anyMatch(check -> fails(check, sites.get(site)))
+                            ? Refusal.ROUNDING_DECIDES
+                            : answer(site, fragment, before, held);
+                })
                 .toList();
         held.keySet().retainAll(work.retained());
         mostKept = Math.max(mostKept, held.size());

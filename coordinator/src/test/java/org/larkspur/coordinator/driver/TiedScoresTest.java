@@ -47,8 +47,8 @@ class TiedScoresTest {
     }
 
     @Test
-    void lookingForTiesCostsNoRoundTrip() throws InterruptedException {
+    void lookingForTiesCostsOnlyTheRoundTripThatChecksTheRanges() throws InterruptedException {
         scripts.assertRight("B = sum(X %*% (points / 10) > 1.7)");
-        assertThat(consortium.roundTrips).isEqualTo(2);
+        assertThat(consortium.roundTrips).isEqualTo(2 + 1);
     }
 }

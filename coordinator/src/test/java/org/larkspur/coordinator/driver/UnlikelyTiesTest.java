@@ -77,8 +77,8 @@ class UnlikelyTiesTest {
     }
 
     @Test
-    void lookingForThemCostsNoRoundTrip() throws InterruptedException {
+    void lookingForThemCostsOnlyTheRoundTripThatChecksTheRanges() throws InterruptedException {
         scripts.assertRight(FIT + "B = sum(C %*% b > 0.1)");
-        assertThat(consortium.roundTrips).isEqualTo(1 + 40 + 1);
+        assertThat(consortium.roundTrips).isEqualTo(1 + 40 + 1 + 1);
     }
 }

@@ -1,6 +1,7 @@
 package org.larkspur.language.machine;
 
 import java.util.Optional;
+import org.larkspur.language.Fork;
 import org.larkspur.language.program.Instruction;
 
 /**
@@ -20,13 +21,20 @@ final class BranchHistory {
     private static final int SEEN_FALSE = 2;
 
     private final byte[] state;
+    private final int[] visits;
 
     BranchHistory(int branches) {
         state = new byte[branches * STRIDE];
+        visits = new int[branches];
     }
 
     BranchHistory(BranchHistory original) {
         state = original.state.clone();
+        visits = original.visits.clone();
+    }
+
+    Fork.Visit nextVisit(Instruction.Branch branch) {
+        return new Fork.Visit(branch.id(), visits[branch.id()]);
     }
 
     Optional<Boolean> predict(Instruction.Branch branch) {
@@ -41,6 +49,7 @@ final class BranchHistory {
     }
 
     void record(Instruction.Branch branch, boolean outcome) {
+        visits[branch.id()]++;
         int base = branch.id() * STRIDE;
         int pattern = state[base + RECENT];
         int counter = state[base + pattern];

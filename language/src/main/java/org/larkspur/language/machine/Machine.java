@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.Fork;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Call;
 import org.larkspur.language.builtin.Conversions;
@@ -116,6 +117,10 @@ final class Machine {
         history.record(branch, outcome);
         CallFrame frame = frames.getLast();
         frame.position = outcome ? frame.position + 1 : branch.otherwise();
+    }
+
+    Fork.Visit nextVisit(Instruction.Branch branch) {
+        return history.nextVisit(branch);
     }
 
     Optional<Boolean> predict(Instruction.Branch branch) {

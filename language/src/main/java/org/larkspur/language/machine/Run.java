@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Execution;
+import org.larkspur.language.Fork;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Speculation;
@@ -44,9 +46,20 @@ sealed class Run implements Execution permits RehearsedRun {
     private Optional<Lazy<?>> awaited = Optional.empty();
     private Optional<RefusalDiagnosis> diagnosis = Optional.empty();
     private boolean atBackEdge;
+    private Map<Fork.Visit, Boolean> arms = Map.of();
+    private final List<PossibleFork> possibleForks = new ArrayList<>();
+
+    /** Its condition may still be pending. */
+    private record PossibleFork(Fork fork, BooleanSupplier isOpen) {}
 
     /** @param before the machine at the branch */
-    private record Guess(Central condition, boolean outcome, Machine before, Effects.Mark effects, long instructions) {}
+    private record Guess(
+            Central condition,
+            boolean outcome,
+            Machine before,
+            Effects.Mark effects,
+            long instructions,
+            int possibleForks) {}
 
     Run(Program program, Map<String, Object> args, Datasets datasets, Rounding rounding, Speculation speculation) {
         this(
@@ -137,6 +150,7 @@ sealed class Run implements Execution permits RehearsedRun {
             } else if (!guess.condition.cells().isPending()) {
                 machine = guess.before;
                 graph.effects().revertTo(guess.effects);
+                possibleForks.subList(guess.possibleForks, possibleForks.size()).clear();
                 guesses.subList(i, guesses.size()).clear();
                 awaited = Optional.empty();
                 atBackEdge = false;
@@ -181,8 +195,15 @@ sealed class Run implements Execution permits RehearsedRun {
 
     private void take(Instruction.Branch branch) {
         Central condition = machine.condition();
-        graph.decides(condition, "a branch", range -> range.holds(0));
-        boolean outcome = decide(branch, condition);
+        Fork.Visit visit = machine.nextVisit(branch);
+        Boolean given = arms.get(visit);
+        boolean outcome = given == null ? decide(branch, condition) : given;
+        if (given == null) {
+            graph.ranges()
+                    .flatMap(ranges -> ranges.leavesOpen(condition))
+                    .ifPresent(isOpen ->
+                            possibleForks.add(new PossibleFork(new Fork(visit, outcome, machine.line()), isOpen)));
+        }
         if (branch.role() == Instruction.Role.TESTS_LOOP) {
             graph.sizes().tested(branch.id(), condition.cells(), outcome, machine.line());
         }
@@ -211,7 +232,20 @@ sealed class Run implements Execution permits RehearsedRun {
     void guess(Central condition, boolean outcome) {
         long instructions = graph.meter().instructions();
         guesses.add(new Guess(
-                condition, outcome, new Machine(machine), graph.effects().mark(), instructions));
+                condition, outcome, new Machine(machine), graph.effects().mark(), instructions, possibleForks.size()));
+    }
+
+    @Override
+    public void follow(Map<Fork.Visit, Boolean> given) {
+        arms = Map.copyOf(given);
+    }
+
+    @Override
+    public List<Fork> forks() {
+        return possibleForks.stream()
+                .filter(one -> one.isOpen.getAsBoolean())
+                .map(PossibleFork::fork)
+                .toList();
     }
 
     @Override

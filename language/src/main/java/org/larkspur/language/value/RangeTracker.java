@@ -2,6 +2,8 @@ package org.larkspur.language.value;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.algebra.ErrorCode;
@@ -212,6 +214,16 @@ public final class RangeTracker {
                 },
                 () -> undecided(what),
                 value);
+    }
+
+    /** Unless it is sure to be false: whether engines may disagree on a branch's condition. Ask once that is known. */
+    public Optional<BooleanSupplier> leavesOpen(Central condition) {
+        Lazy<Matrix> node = condition.cells();
+        Track here = newTrack();
+        BooleanSupplier isOpen = () -> node.track != null
+                && !here.inLoop
+                && rangesOf(node, here).full().get(0).holds(0);
+        return node.isKnown() && !isOpen.getAsBoolean() ? Optional.empty() : Optional.of(isOpen);
     }
 
     /** Hears of each node whose contents the script has waited for. */

@@ -1,0 +1,7 @@
+package org.larkspur.language;
+
+/** A branch that a run has taken one way, and that another engine's rounding may take the other. */
+public record Fork(Visit visit, boolean outcome, int line) {
+    /** @param earlier how often the run had been at that branch before */
+    public record Visit(int branch, int earlier) {}
+}
