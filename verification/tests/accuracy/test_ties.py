@@ -21,7 +21,6 @@ def session():
 
 # `gap` is zero but for rounding, so another engine may have any small multiple of a last place there.
 OPENING = 'labels = read("labels_1"); w = labels[, 5]; gap = mean(w * 7) / mean(w) / 7 - 1; tie = 11 * 2 ^ (-52)\n'
-NOT_YET = pytest.mark.xfail(strict=True, reason="ranges are not carried there: see journal/0557")
 
 
 @pytest.mark.parametrize(
@@ -29,8 +28,8 @@ NOT_YET = pytest.mark.xfail(strict=True, reason="ranges are not carried there: s
     [
         "out = 1; if (gap == tie) out = 2",
         "out = 0; for (i in 1:9) out = out + mean(w * (gap + (i - 2) * w / w != tie))",
-        pytest.param("out = 1; for (i in 1:2) { if (gap == tie) out = 2 }", marks=NOT_YET),
-        pytest.param("out = 0; for (i in 1:9) out = out + mean(w * (gap + (i - 9) * w / w != tie))", marks=NOT_YET),
+        "out = 1; for (i in 1:2) { if (gap == tie) out = 2 }",
+        "out = 0; for (i in 1:9) out = out + mean(w * (gap + (i - 9) * w / w != tie))",
     ],
     ids=["branch", "rows in an early turn", "branch in a loop", "rows in a late turn"],
 )

@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.Assumptions;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
@@ -38,6 +41,7 @@ import org.larkspur.planner.Reply;
  */
 final class RangeVerification {
     private static final int TRIES_AT_A_PROOF = 6;
+    private static final long MOST_CELLS_IN_A_STEP = 1 << 20;
 
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
@@ -54,6 +58,13 @@ final class RangeVerification {
         @Override
         public boolean isExact() {
             return true;
+        }
+    }
+
+    /** What came of a replay and its checks. */
+    private record Outcome(Optional<LarkspurException> refusal, boolean ended, boolean hadWholeSums) {
+        Outcome after(Outcome narrower) {
+            return narrower.ended ? narrower : this;
         }
     }
 
@@ -91,34 +102,68 @@ final class RangeVerification {
         return reviewed;
     }
 
+    /** A refusal stands unless a replay with narrower ranges gets to the end without one. */
     private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
         Set<Lineage> refuted = new HashSet<>();
-        Optional<AccuracyVerdict> first = refutation(tolerance, Set.of(), refuted);
-        return first.isEmpty() || refuted.isEmpty() ? first : refutation(tolerance, Set.copyOf(refuted), refuted);
+        Outcome outcome = tried(tolerance, Assumptions.FIRST, refuted);
+        if (outcome.refusal().isEmpty()) {
+            return Optional.empty();
+        }
+        Predicate<Lineage> isExact = outcome.hadWholeSums() ? exactWholeSums(tolerance) : _ -> false;
+        outcome = outcome.after(tried(tolerance, new Assumptions(isExact, true, Set.copyOf(refuted), false), refuted));
+        if (outcome.refusal().isPresent() && !refuted.isEmpty()) {
+            outcome =
+                    outcome.after(tried(tolerance, new Assumptions(isExact, true, Set.copyOf(refuted), true), refuted));
+        }
+        return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
     }
 
-    /** @param refuted gains the aggregates whose checks the sites refuse */
-    private Optional<AccuracyVerdict> refutation(double tolerance, Set<Lineage> widened, Set<Lineage> refuted)
-            throws InterruptedException {
+    /** @param refuted becomes the aggregates whose checks the sites refuse */
+    private Outcome tried(double tolerance, Assumptions assumptions, Set<Lineage> refuted) throws InterruptedException {
+        MeasuredRanges hopeful = measured(tolerance, assumptions, _ -> Finding.CONFIRMED);
         try {
-            MeasuredRanges hopeful = new MeasuredRanges(history, tolerance, widened, _ -> Finding.CONFIRMED);
-            List<WantedCheck> wanted = replay(hopeful).isPresent() ? hopeful.wanted() : List.of();
+            if (replay(hopeful).isEmpty()) {
+                return new Outcome(Optional.empty(), false, false);
+            }
+            List<WantedCheck> wanted = hopeful.wanted();
             Map<Lineage, Reply> replies = ask(wanted);
             Function<Lineage, Finding> findings = check -> findingOf(replies.get(check));
-            List<RangeCheck> open = wanted.stream()
-                    .map(WantedCheck::check)
-                    .filter(check -> findings.apply(check.lineage()) != Finding.CONFIRMED)
-                    .toList();
-            open.stream()
-                    .filter(check -> findings.apply(check.lineage()) == Finding.REFUTED)
-                    .forEach(check -> refuted.add(check.fragment().lineage()));
-            if (!open.isEmpty()) {
-                replay(new MeasuredRanges(history, tolerance, widened, findings));
-            }
-            return Optional.empty();
+            refuted.clear();
+            refuted.addAll(refutedOf(wanted, replies));
+            boolean ended = wanted.stream()
+                            .allMatch(one -> findings.apply(one.check().lineage()) == Finding.CONFIRMED)
+                    || replay(measured(tolerance, assumptions, findings)).isPresent();
+            return new Outcome(Optional.empty(), ended, false);
         } catch (LarkspurException failure) {
-            return Optional.of(new AccuracyVerdict.Unstable(ifRounding(failure), own.reordered()));
+            return new Outcome(
+                    Optional.of(ifRounding(failure)), true, !hopeful.wholeSums().isEmpty());
         }
+    }
+
+    /** Asks the sites of all sums that came out whole. One that they cannot be asked of is taken for exact. */
+    private Predicate<Lineage> exactWholeSums(double tolerance) throws InterruptedException {
+        MeasuredRanges trusting =
+                measured(tolerance, new Assumptions(_ -> true, true, Set.of(), false), _ -> Finding.CONFIRMED);
+        try {
+            Optional<Progress.Finished> _ = replay(trusting);
+        } catch (LarkspurException failure) {
+            LarkspurException _ = ifRounding(failure);
+            return _ -> false;
+        }
+        Set<Lineage> inexact = refutedOf(trusting.wholeSums(), ask(trusting.wholeSums()));
+        return sum -> !inexact.contains(sum);
+    }
+
+    private MeasuredRanges measured(double tolerance, Assumptions assumptions, Function<Lineage, Finding> findings) {
+        return new MeasuredRanges(history, tolerance, assumptions, own::sumsOfParts, findings);
+    }
+
+    private static Set<Lineage> refutedOf(List<WantedCheck> wanted, Map<Lineage, Reply> replies) {
+        return wanted.stream()
+                .map(WantedCheck::check)
+                .filter(check -> findingOf(replies.get(check.lineage())) == Finding.REFUTED)
+                .map(check -> check.fragment().lineage())
+                .collect(Collectors.toSet());
     }
 
     private Optional<AccuracyVerdict> proof(double tolerance) throws InterruptedException {
@@ -187,6 +232,18 @@ final class RangeVerification {
 
     /** The reply to each check, by its lineage. One that spans groups of sites has none. */
     private Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
+        Map<Lineage, Reply> replies = new HashMap<>();
+        for (int from = 0, to = 0; from < wanted.size(); from = to) {
+            long cells = 0;
+            while (to < wanted.size() && to - from < RangeCheck.MOST_IN_A_STEP && cells < MOST_CELLS_IN_A_STEP) {
+                cells += wanted.get(to++).cells();
+            }
+            replies.putAll(askInOneTrip(wanted.subList(from, to)));
+        }
+        return replies;
+    }
+
+    private Map<Lineage, Reply> askInOneTrip(List<WantedCheck> wanted) throws InterruptedException {
         Map<Lineage, Question> questions = new LinkedHashMap<>();
         Map<Lineage, List<Lineage>> asked = new HashMap<>();
         for (WantedCheck one : wanted) {

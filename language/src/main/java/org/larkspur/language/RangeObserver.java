@@ -1,12 +1,17 @@
 package org.larkspur.language;
 
+import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /** Stands at the edges of a run that carries a range beside every central value: towards the sites, and the outputs. */
 public interface RangeObserver {
-    /** Where an aggregate stands towards the script's loops. */
+    /**
+     * Where an aggregate stands towards the script's loops.
+     *
+     * @param restsOnLoop whether it is in a loop, and rests on a rounded value from an earlier turn of that
+     */
     record Place(int line, boolean inLoop, boolean restsOnLoop) {}
 
     /**
@@ -15,8 +20,13 @@ public interface RangeObserver {
      */
     boolean proves();
 
-    /** Hears of each value that goes into a recipe for the sites. */
-    void broadcasts(RangedMatrix value);
+    /** Whether samples of the errors go with the ranges, to narrow those in which errors cancel. That takes ten times as long. */
+    default boolean relatesErrors() {
+        return false;
+    }
+
+    /** Hears of each value that goes into a recipe for the sites, and of the samples of its errors, if there are any. */
+    void broadcasts(RangedMatrix value, Optional<Matrix> errors);
 
     RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place);
 

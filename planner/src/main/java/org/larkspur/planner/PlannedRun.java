@@ -116,6 +116,11 @@ public final class PlannedRun {
                 .map(local -> new Question(local, groups.mapOf(local).getFirst().sites(), CallSite.of(line, local)));
     }
 
+    /** What can be asked as it was written in place of an aggregate that spans groups of sites. Any other has no parts. */
+    public List<Fragment> sumsOfParts(Fragment aggregate) {
+        return lowering.sumsOfParts(aggregate);
+    }
+
     /** The plan that it follows at present. It changes when the data decides a size. */
     public Plan plan() {
         return replanner.plan();

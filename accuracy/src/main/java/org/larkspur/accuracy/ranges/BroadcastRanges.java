@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.approval.CanonicalText;
@@ -16,7 +16,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.kernels.ranges.Range;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /** The ranges of the values in one run's recipes. They go by the very arrays, since a literal may have the same bits. */
@@ -30,29 +30,31 @@ final class BroadcastRanges {
 
     private record Key(Lineage node, Step step) {}
 
-    void add(RangedMatrix value) {
+    void add(RangedMatrix value, Optional<Matrix> errors) {
         if (value.isExact()) {
             endsOf.put(value.value().values(), Step.EXACT);
             return;
         }
-        List<double[]> rows = Stream.of(value.full(), value.kink())
-                .filter(ends -> !ends.arePoints())
-                .flatMap(ends -> Stream.of(ends.low(), ends.high()))
-                .toList();
-        double[] cells = new double[rows.size() * value.size()];
-        for (int row = 0; row < rows.size(); row++) {
-            System.arraycopy(rows.get(row), 0, cells, row * value.size(), value.size());
+        List<double[]> parts =
+                new ArrayList<>(List.of(value.full().low(), value.full().high()));
+        if (!value.kink().arePoints() || errors.isPresent()) {
+            parts.addAll(List.of(value.kink().low(), value.kink().high()));
         }
-        endsOf.put(value.value().values(), new Matrix(rows.size(), value.size(), cells));
+        errors.ifPresent(samples -> parts.add(samples.values()));
+        double[] cells = parts.stream().flatMapToDouble(Arrays::stream).toArray();
+        Matrix ends = new Matrix(cells.length / value.size(), value.size(), cells);
+        endsOf.put(value.value().values(), ends);
         if (singleCells.size() > MOST_SINGLE_CELLS) {
             singleCells.clear();
         }
         for (int cell = 0; value.rows() == 1 && value.cols() > 1 && cell < value.size(); cell++) {
-            Range full = value.full().get(cell);
-            Range kink = value.kink().get(cell);
-            if (full.isOpen()) {
+            int col = cell;
+            if (value.full().get(cell).isOpen()) {
                 singleCells.put(
-                        value.value().values()[cell], new double[] {full.low(), full.high(), kink.low(), kink.high()});
+                        value.value().values()[cell],
+                        IntStream.range(0, Math.min(ends.rows(), 4))
+                                .mapToDouble(row -> ends.get(row, col))
+                                .toArray());
             }
         }
     }
@@ -90,19 +92,19 @@ final class BroadcastRanges {
                 .orElse(Step.EXACT);
     }
 
+    /** Two equal cells may be two values, so their errors are never taken for related. */
     private Matrix byValue(double[] values) {
-        double[] ends = new double[4 * values.length];
-        boolean ranged = false;
-        boolean kinked = false;
-        for (int cell = 0; cell < values.length; cell++) {
-            double[] known = singleCells.get(values[cell]);
-            ranged |= known != null;
-            kinked |= known != null && known[2] < known[3];
-            for (int row = 0; row < 4; row++) {
-                ends[row * values.length + cell] = known == null ? values[cell] : known[row];
-            }
-        }
-        int rows = kinked ? 4 : 2;
-        return ranged ? new Matrix(rows, values.length, Arrays.copyOf(ends, rows * values.length)) : Step.EXACT;
+        double[][] known = Arrays.stream(values).mapToObj(singleCells::get).toArray(double[][]::new);
+        int rows = Arrays.stream(known)
+                .mapToInt(ends -> ends == null ? 0 : ends.length)
+                .max()
+                .orElse(0);
+        return rows == 0
+                ? Step.EXACT
+                : Cellwise.tabulate(
+                        rows,
+                        values.length,
+                        (row, cell) ->
+                                known[cell] == null || row >= known[cell].length ? values[cell] : known[cell][row]);
     }
 }

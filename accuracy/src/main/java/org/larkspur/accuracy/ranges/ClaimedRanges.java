@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
@@ -81,8 +82,8 @@ public final class ClaimedRanges implements RangeObserver {
     }
 
     @Override
-    public void broadcasts(RangedMatrix value) {
-        broadcasts.add(value);
+    public void broadcasts(RangedMatrix value, Optional<Matrix> samples) {
+        broadcasts.add(value, samples);
     }
 
     @Override

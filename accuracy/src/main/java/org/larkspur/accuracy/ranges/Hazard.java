@@ -38,7 +38,7 @@ enum Hazard {
 
     private static Hazard ofStep(RangeCheck check, List<RowExpr> nodes, boolean[] rounded, int at) {
         RangeCheck.Step step = check.steps().get(at);
-        if (step.ends().rows() == 4) {
+        if (step.hasKink()) {
             return isWide(step.ends()) ? KINK : CURVE;
         } else if (step.inputs().stream().noneMatch(input -> rounded[input])) {
             return NONE;

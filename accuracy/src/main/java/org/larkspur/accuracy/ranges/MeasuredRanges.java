@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -34,10 +33,15 @@ public final class MeasuredRanges implements RangeObserver {
     private static final double KEPT_AFTER_LOOPS = 0x1p-44;
     private static final int ALLOWED_PLACES = 8192;
     private static final double SMALL_KINK = 0x1p-32;
+    private static final double KINK_OF_A_PART = 0x1p-36;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
-    private static final int MOST_CHECKS_OF_A_LOOP = 4;
-    private static final long MOST_CELLS_OF_CHECKS = 1 << 20;
+    private static final int TURNS_CHECKED_IF_CARRIED = 4;
+
+    /** Loops may take half of each, so that they leave room for what follows them. */
+    private static final int MOST_CHECKS = 1024;
+
+    private static final long MOST_CELLS_OF_CHECKS = 1 << 21;
 
     private static final String HINT = "Compare with a margin, put a threshold between two possible values, and do not "
             + "divide by, or take the root of, what may be zero. Print a residual that should be zero, and do not write it.";
@@ -52,20 +56,27 @@ public final class MeasuredRanges implements RangeObserver {
 
     private final AggregateHistory history;
     private final double tolerance;
-    private final Set<Lineage> widened;
+    private final Assumptions assumptions;
+    private final Function<Fragment, List<Fragment>> parts;
     private final Function<Lineage, Finding> findings;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
+    private final Map<Lineage, WantedCheck> wholeSums = new LinkedHashMap<>();
     private final Map<AggregateHistory.Kind, Integer> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
 
     /**
-     * @param widened the aggregates whose first checks the sites have refused. They are allowed a small kink, which goes on with them
+     * @param parts gives the sums that are checked in place of an aggregate over several groups of sites
      * @param findings by the lineage of a check
      */
     public MeasuredRanges(
-            AggregateHistory history, double tolerance, Set<Lineage> widened, Function<Lineage, Finding> findings) {
-        this.widened = widened;
+            AggregateHistory history,
+            double tolerance,
+            Assumptions assumptions,
+            Function<Fragment, List<Fragment>> parts,
+            Function<Lineage, Finding> findings) {
+        this.parts = parts;
+        this.assumptions = assumptions;
         this.history = history;
         this.tolerance = tolerance;
         this.findings = findings;
@@ -76,23 +87,33 @@ public final class MeasuredRanges implements RangeObserver {
         return new ArrayList<>(wanted.values());
     }
 
+    /** The checks that would tell whether the sums that came out whole are exact. */
+    public List<WantedCheck> wholeSums() {
+        return new ArrayList<>(wholeSums.values());
+    }
+
+    @Override
+    public boolean relatesErrors() {
+        return assumptions.relatesErrors();
+    }
+
     @Override
     public boolean proves() {
         return false;
     }
 
     @Override
-    public void broadcasts(RangedMatrix value) {
-        broadcasts.add(value);
+    public void broadcasts(RangedMatrix value, Optional<Matrix> errors) {
+        broadcasts.add(value, errors);
     }
 
     @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         AggregateHistory.Entry entry = history.entryOf(aggregate);
-        boolean late = place.inLoop()
+        boolean late = place.restsOnLoop()
                 && turnsSeen.merge(AggregateHistory.Kind.of(place.line(), aggregate), 1, Integer::sum)
-                        > MOST_CHECKS_OF_A_LOOP;
-        boolean kinked = !widened.isEmpty() && widened.contains(aggregate.lineage());
+                        > TURNS_CHECKED_IF_CARRIED;
+        boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
         Matrix allowance = allowance(entry, answer, kinked);
         Optional<RangeCheck> check =
                 late ? Optional.empty() : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
@@ -101,6 +122,7 @@ public final class MeasuredRanges implements RangeObserver {
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
                 || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
+        Optional<Matrix> doubts = late ? Optional.empty() : doubts(aggregate, entry, place);
         boolean squares = Squares.areSummedBy(aggregate);
         boolean gram = Squares.areOnTheDiagonalOf(aggregate);
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
@@ -112,9 +134,9 @@ public final class MeasuredRanges implements RangeObserver {
             if (Double.isInfinite(radius) && !place.restsOnLoop()) {
                 ranges.both(cell, Range.ANYTHING);
             } else if (Double.isFinite(value)) {
-                radius = Math.max(
-                        radius,
-                        rounds && value != Math.rint(value) ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
+                boolean inexact = (rounds && value != Math.rint(value))
+                        || (doubts.isPresent() && doubts.get().values()[cell] == 0);
+                radius = Math.max(radius, inexact ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
                 boolean neverNegative =
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
                 double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
@@ -126,26 +148,49 @@ public final class MeasuredRanges implements RangeObserver {
         return ranges.build();
     }
 
+    /** Zero in each whole cell that is not to be taken for exact. */
+    private Optional<Matrix> doubts(Fragment aggregate, AggregateHistory.Entry entry, Place place) {
+        if (wholeSums.size() == MOST_CHECKS || !WholeSums.areInDoubt(aggregate, entry)) {
+            return Optional.empty();
+        }
+        Matrix allowance = WholeSums.allowance(entry.answer(), entry);
+        // The errors of broadcast values have been measured.
+        Optional<RangeCheck> check = new BroadcastRanges().checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
+        check.ifPresent(found -> wholeSums.put(aggregate.lineage(), new WantedCheck(found, place.line())));
+        return check.filter(_ -> !assumptions.isExact().test(aggregate.lineage()))
+                .map(RangeCheck::allowance);
+    }
+
     private boolean mayTrust(RangeCheck check, Place place) {
         Hazard hazard = Hazard.of(check);
-        if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && place.inLoop())) {
+        if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && place.restsOnLoop())) {
             return true;
         }
+        boolean trusted = true;
+        for (Fragment part : parts.apply(check.fragment())) {
+            trusted &= broadcasts
+                    .checkOf(part, RangeCheck.Scope.SHARE_OF_KINK, Matrix.scalar(KINK_OF_A_PART))
+                    .map(ofPart -> mayTrust(ofPart, place))
+                    .orElse(true);
+        }
         Lineage name = check.lineage();
-        if (wanted.size() < RangeCheck.MOST_IN_A_STEP
-                && cellsOfChecks < MOST_CELLS_OF_CHECKS
+        int share = place.inLoop() ? 2 : 1;
+        if (wanted.size() < MOST_CHECKS / share
+                && cellsOfChecks < MOST_CELLS_OF_CHECKS / share
                 && !wanted.containsKey(name)) {
             wanted.put(name, new WantedCheck(check, place.line()));
-            cellsOfChecks += check.allowance().values().length
-                    + check.steps().stream()
-                            .mapToLong(step -> step.ends().values().length)
-                            .sum();
+            cellsOfChecks += wanted.get(name).cells();
         }
-        return switch (wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN) {
-            case CONFIRMED -> true;
-            case REFUTED -> false;
-            case UNKNOWN -> hazard != Hazard.KINK;
-        };
+        return trusted
+                && switch (wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN) {
+                    case CONFIRMED -> true;
+                    case REFUTED -> false;
+                    case UNKNOWN ->
+                        hazard != Hazard.KINK
+                                && !assumptions
+                                        .refuted()
+                                        .contains(check.fragment().lineage());
+                };
     }
 
     private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer, boolean kinked) {

@@ -29,6 +29,9 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
     /** The allowance of a cell that is not finite. It is so in every engine, unless some row's range is unbounded or a sum overflows. */
     public static final double ANY_FINITE_WIDTH = 1e280;
 
+    /** Of the errors of a broadcast value, where they are related. */
+    public static final int SAMPLES = 8;
+
     /** Each costs a site a slow pass. */
     public static final int MOST_IN_A_STEP = 128;
 
@@ -36,19 +39,30 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
     public enum Scope {
         /** What comes through jumps, poles and clamps. */
         KINK,
+        /** The same, for a sum. The allowance is a share of the total of its terms' sizes. */
+        SHARE_OF_KINK,
         /** All of it, with the rounding of the sum over the rows. */
         FULL
     }
 
     /**
      * @param ends for a broadcast value that was rounded, a row each for its cells' least and greatest values, and perhaps
-     *     two more for their kinks. Otherwise it has no rows.
+     *     two more for their kinks, and after those perhaps the {@link #SAMPLES}. Otherwise it has no rows.
      */
     public record Step(List<Integer> inputs, Matrix ends) {
         public static final Matrix EXACT = new Matrix(0, 0, new double[0]);
 
         public boolean isRanged() {
             return ends.rows() > 0;
+        }
+
+        public boolean hasKink() {
+            return ends.rows() >= 4
+                    && IntStream.range(0, ends.cols()).anyMatch(cell -> ends.get(2, cell) < ends.get(3, cell));
+        }
+
+        public boolean isSampled() {
+            return ends.rows() == 4 + SAMPLES;
         }
     }
 
@@ -57,6 +71,7 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         require(!(fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct));
         require(allowance.values().length == 1
                 || (allowance.rows() == fragment.resultRows() && allowance.cols() == fragment.resultCols()));
+        require(scope != Scope.SHARE_OF_KINK || fragment instanceof Fragment.Sums);
         List<RowExpr> _ = nodesOf(fragment, steps, roots);
     }
 
@@ -155,7 +170,9 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
                 case RowOp.Product(Matrix factor) -> factor.values().length;
                 default -> -1;
             };
-            require(ends.rows() == 0 || ((ends.rows() == 2 || ends.rows() == 4) && ends.cols() == cells));
+            boolean ranged =
+                    ends.rows() == 2 || ends.rows() == 4 || steps.get(at).isSampled();
+            require(ends.rows() == 0 || (ranged && ends.cols() == cells));
             assign(nodes, at, steps.get(at).inputs, nodes[at].inputs());
         }
         return List.of(nodes);

@@ -16,9 +16,10 @@ public final class CellWidths {
     private final int direction;
 
     private final boolean full;
+    private final boolean byShare;
     private final int cols;
 
-    /** Only for full ranges: the total of the terms' sizes, and whether some term has many bits. */
+    /** Only for full ranges and shares: the total of the terms' sizes, and whether some term has many bits. */
     private final double[] sizes;
 
     private final boolean[] rounds;
@@ -38,11 +39,12 @@ public final class CellWidths {
     public CellWidths(RangeCheck check) {
         Fragment fragment = check.fragment();
         full = check.scope() == RangeCheck.Scope.FULL;
+        byShare = check.scope() == RangeCheck.Scope.SHARE_OF_KINK;
         direction = fragment instanceof Fragment.Extremes extremes ? (extremes.greatest() ? 1 : -1) : 0;
         cols = fragment.resultCols();
         upper = new double[fragment.resultRows() * cols];
         lower = new double[direction == 0 ? 0 : cols];
-        sizes = new double[full ? upper.length : 0];
+        sizes = new double[full || byShare ? upper.length : 0];
         rounds = new boolean[sizes.length];
         lostRows = new boolean[fragment.resultRows()];
         lostCols = new boolean[cols];
@@ -84,7 +86,7 @@ public final class CellWidths {
         int y = startOf(right, row);
         boolean leftIsOpen = survey(left, x, lostRows);
         boolean rightIsOpen = survey(right, y, lostCols);
-        if (!leftIsOpen && !rightIsOpen && !full) {
+        if (!leftIsOpen && !rightIsOpen && sizes.length == 0) {
             return;
         }
         for (int i = 0; i < left.cols(); i++) {
@@ -96,7 +98,7 @@ public final class CellWidths {
                 double rightReach = endsOf(right).get(y + j).radiusAbout(rightValue);
                 double reach = reachOf(leftValue, leftReach, rightValue, rightReach);
                 upper[cell] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
-                if (full) {
+                if (sizes.length > 0) {
                     double size = Double.isFinite(leftValue) && Double.isFinite(rightValue)
                             ? Math.abs(leftValue * rightValue)
                             : 0;
@@ -163,7 +165,7 @@ public final class CellWidths {
             if (full && direction == 0 && (rounds[cell] || !RangeCheck.addsExactly(sizes[cell]))) {
                 width += LONG_SUM * Math.max(sizes[cell], Double.MIN_NORMAL);
             }
-            if (!(width <= coarse(allowed[allowed.length == 1 ? 0 : cell]))
+            if (!(width <= coarse(allowed[allowed.length == 1 ? 0 : cell]) * (byShare ? sizes[cell] : 1))
                     && !lostRows[cell / cols]
                     && !lostCols[cell % cols]) {
                 return true;

@@ -1,5 +1,7 @@
 package org.larkspur.kernels.ranges;
 
+import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Matrix;
 
@@ -116,6 +118,20 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
                         step.apply(shaped(ends.high)).values());
     }
 
+    /** Likewise for a step that joins several matrices. */
+    static RangedMatrix rearranged(RangedMatrix[] parts, Function<Matrix[], Matrix> step) {
+        Function<Function<RangedMatrix, double[]>, Matrix> on = cells -> step.apply(
+                Arrays.stream(parts).map(part -> part.shaped(cells.apply(part))).toArray(Matrix[]::new));
+        Matrix moved = on.apply(part -> part.value.values());
+        Function<Function<RangedMatrix, Ends>, Ends> ends =
+                which -> Arrays.stream(parts).map(which).allMatch(Ends::arePoints)
+                        ? Ends.at(moved)
+                        : new Ends(
+                                on.apply(which.andThen(Ends::low)).values(),
+                                on.apply(which.andThen(Ends::high)).values());
+        return new RangedMatrix(moved, ends.apply(RangedMatrix::full), ends.apply(RangedMatrix::kink));
+    }
+
     public Matrix shaped(double[] cells) {
         return new Matrix(rows(), cols(), cells);
     }
@@ -130,7 +146,7 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink) {
     }
 
     /** The cells' sizes, with zero for those that are not finite. */
-    Matrix sizes() {
+    public Matrix sizes() {
         double[] sizes = new double[size()];
         for (int cell = 0; cell < sizes.length; cell++) {
             sizes[cell] = Double.isFinite(value.values()[cell]) ? Math.abs(value.values()[cell]) : 0;

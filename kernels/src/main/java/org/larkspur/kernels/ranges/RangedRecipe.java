@@ -26,6 +26,7 @@ public final class RangedRecipe {
 
     private static final int FLOPS_OF_A_CELL = 200;
     private static final int PRODUCTS_OF_A_PRODUCT = 6;
+    private static final int TIMES_FOR_SAMPLES = 4;
 
     private final RangeCheck check;
     private final List<RowExpr> nodes;
@@ -33,6 +34,10 @@ public final class RangedRecipe {
     private final boolean[] used;
     private final List<Integer> roots;
     private final RangedMatrix[] broadcasts;
+
+    /** Null unless the check has samples of its broadcast values' errors. */
+    private final SampledRanges[] sampled;
+
     private final List<Integer> leaves = new ArrayList<>();
     private long cellsPerRow;
     private long factorCells;
@@ -42,6 +47,8 @@ public final class RangedRecipe {
         this.nodes = check.nodes();
         this.rounded = check.rounded();
         this.broadcasts = new RangedMatrix[nodes.size()];
+        this.sampled =
+                check.steps().stream().anyMatch(RangeCheck.Step::isSampled) ? new SampledRanges[nodes.size()] : null;
         this.used = new boolean[nodes.size()];
         this.roots = new ArrayList<>(check.roots());
         // An engine may add the cells of a whole matrix in any order, so those that cancel in a row need not meet
@@ -67,6 +74,9 @@ public final class RangedRecipe {
                         .map(value -> ranged(value, ends))
                         .orElse(null);
                 factorCells += broadcasts[at] == null ? 0 : broadcasts[at].size();
+                if (sampled != null && broadcasts[at] != null) {
+                    sampled[at] = withSamples(broadcasts[at], at);
+                }
             } else {
                 leaves.add(at);
             }
@@ -80,6 +90,16 @@ public final class RangedRecipe {
                 value,
                 ends.rows() < 2 ? points : new RangedMatrix.Ends(row.apply(0), row.apply(1)),
                 ends.rows() < 4 ? points : new RangedMatrix.Ends(row.apply(2), row.apply(3)));
+    }
+
+    private SampledRanges withSamples(RangedMatrix broadcast, int at) {
+        RangeCheck.Step step = check.steps().get(at);
+        if (!step.isSampled()) {
+            return SampledRanges.unrelated(broadcast, at);
+        }
+        double[] ends = step.ends().values();
+        double[] errors = Arrays.copyOfRange(ends, ends.length - RangeCheck.SAMPLES * broadcast.size(), ends.length);
+        return new SampledRanges(broadcast, new Matrix(RangeCheck.SAMPLES, broadcast.size(), errors));
     }
 
     /** Whether engines may disagree on one of the fragment's roots. */
@@ -104,11 +124,15 @@ public final class RangedRecipe {
     }
 
     public long flopsPerRow() {
-        return FLOPS_OF_A_CELL * cellsPerRow + 2 * PRODUCTS_OF_A_PRODUCT * factorCells;
+        return (FLOPS_OF_A_CELL * cellsPerRow + 2 * PRODUCTS_OF_A_PRODUCT * factorCells) * timesForSamples();
     }
 
     public long bytesFor(int rows) {
-        return (long) Double.BYTES * DOUBLES_OF_A_CELL * (cellsPerRow * rows + factorCells);
+        return (long) Double.BYTES * DOUBLES_OF_A_CELL * (cellsPerRow * rows + factorCells) * timesForSamples();
+    }
+
+    private int timesForSamples() {
+        return sampled == null ? 1 : TIMES_FOR_SAMPLES;
     }
 
     /**
@@ -121,41 +145,82 @@ public final class RangedRecipe {
         for (int i = 0; i < leaves.size(); i++) {
             values[leaves.get(i)] = RangedMatrix.exact(leaf.apply(i));
         }
+        SampledRanges[] samples = new SampledRanges[nodes.size()];
         for (int at = 0; at < values.length; at++) {
             if (nodes.get(at).op() instanceof RowOp.Constant) {
                 values[at] = broadcasts[at];
+                samples[at] = sampled == null ? null : sampled[at];
             } else if (rounded[at] && used[at]) {
                 RangedMatrix[] inputs = check.steps().get(at).inputs().stream()
                         .map(input -> values[input])
                         .toArray(RangedMatrix[]::new);
                 values[at] = apply(nodes.get(at), inputs, broadcasts[at], rows);
+                if (sampled != null && !values[at].isExact()) {
+                    relate(at, values, samples, rows);
+                }
             }
         }
         return roots.stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
     }
 
-    private static RangedMatrix apply(RowExpr node, RangedMatrix[] in, RangedMatrix factor, int rows) {
-        Matrix first = in[0].value();
-        return switch (node.op()) {
-            case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], Cellwise.map(function, first));
-            case RowOp.Binary(BinaryOp function) ->
-                isBelowMaximum(node)
-                        ? belowMaximum(in[0], in[1])
-                        : CellRanges.binary(function, in[0], in[1], Cellwise.zip(function, first, in[1].value()));
-            case RowOp.Choose _ -> {
-                IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at].value(), rows, node.cols());
-                yield CellRanges.choice(
-                        in[0], in[1], in[2], Cellwise.choose(whole.apply(0), whole.apply(1), whole.apply(2)));
+    /** Narrows a step's ranges by its samples, which are null where a value is exact. One that is its own input stays so. */
+    @SuppressWarnings("ReferenceEquality")
+    private void relate(int at, RangedMatrix[] values, SampledRanges[] samples, int rows) {
+        List<Integer> inputs = check.steps().get(at).inputs();
+        for (int input : inputs) {
+            if (values[input] == values[at]) {
+                samples[at] = samples[input];
+                return;
             }
-            case RowOp.Product(Matrix weights) -> SumRanges.ofProduct(in[0], factor, Products.times(first, weights));
+        }
+        RowExpr node = nodes.get(at);
+        RangedMatrix own = apply(
+                node,
+                inputs.stream()
+                        .map(input -> RangedMatrix.exact(values[input].value()))
+                        .toArray(RangedMatrix[]::new),
+                broadcasts[at] == null ? null : RangedMatrix.exact(broadcasts[at].value()),
+                rows);
+        IntFunction<Matrix> rerun = sample -> valueOf(
+                node,
+                inputs.stream()
+                        .map(input -> samples[input] == null ? values[input].value() : samples[input].sample(sample))
+                        .toArray(Matrix[]::new),
+                sampled[at] == null ? null : sampled[at].sample(sample),
+                rows);
+        samples[at] = SampledRanges.after(values[at], own.radii(own.full()), rerun, ~at);
+        values[at] = samples[at].ranges();
+    }
+
+    private static RangedMatrix apply(RowExpr node, RangedMatrix[] in, RangedMatrix factor, int rows) {
+        Matrix result = valueOf(
+                node,
+                Arrays.stream(in).map(RangedMatrix::value).toArray(Matrix[]::new),
+                factor == null ? null : factor.value(),
+                rows);
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], result);
+            case RowOp.Binary(BinaryOp function) ->
+                isBelowMaximum(node) ? belowMaximum(in[0], in[1]) : CellRanges.binary(function, in[0], in[1], result);
+            case RowOp.Choose _ -> CellRanges.choice(in[0], in[1], in[2], result);
+            case RowOp.Product _ -> SumRanges.ofProduct(in[0], factor, result);
+            case RowOp.Fold(RowFold function) -> SumRanges.ofRows(function, in[0], result);
+            default -> RangedMatrix.rearranged(in, parts -> valueOf(node, parts, null, rows));
+        };
+    }
+
+    private static Matrix valueOf(RowExpr node, Matrix[] in, Matrix factor, int rows) {
+        Matrix first = in[0];
+        IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at], rows, node.cols());
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) -> Cellwise.map(function, first);
+            case RowOp.Binary(BinaryOp function) -> Cellwise.zip(function, first, in[1]);
+            case RowOp.Choose _ -> Cellwise.choose(whole.apply(0), whole.apply(1), whole.apply(2));
+            case RowOp.Product _ -> Products.times(first, factor);
             case RowOp.Fold(RowFold function) ->
-                SumRanges.ofRows(
-                        function,
-                        in[0],
-                        Cellwise.tabulate(first.rows(), 1, (row, _) -> PlainEvaluator.fold(function, first, row)));
+                Cellwise.tabulate(first.rows(), 1, (row, _) -> PlainEvaluator.fold(function, first, row));
             case RowOp.Select(int[] columns) ->
-                in[0].rearranged(cells ->
-                        Cellwise.tabulate(cells.rows(), columns.length, (row, col) -> cells.get(row, columns[col])));
+                Cellwise.tabulate(first.rows(), columns.length, (row, col) -> first.get(row, columns[col]));
             case RowOp.Concat _ -> sideBySide(in, rows, node.cols());
             case RowOp.Source _,
                     RowOp.Constant _,
@@ -196,30 +261,16 @@ public final class RangedRecipe {
         return ranges.build();
     }
 
-    private static RangedMatrix sideBySide(RangedMatrix[] parts, int rows, int cols) {
-        double[][] all = new double[5][rows * cols];
+    private static Matrix sideBySide(Matrix[] parts, int rows, int cols) {
+        double[] all = new double[rows * cols];
         int placed = 0;
-        for (RangedMatrix part : parts) {
-            double[][] own = {
-                part.value().values(),
-                part.full().low(),
-                part.full().high(),
-                part.kink().low(),
-                part.kink().high()
-            };
+        for (Matrix part : parts) {
             for (int row = 0; row < rows; row++) {
                 int from = part.rows() == 1 ? 0 : row * part.cols();
-                for (int i = 0; i < own.length; i++) {
-                    System.arraycopy(own[i], from, all[i], row * cols + placed, part.cols());
-                }
+                System.arraycopy(part.values(), from, all, row * cols + placed, part.cols());
             }
             placed += part.cols();
         }
-        Matrix value = new Matrix(rows, cols, all[0]);
-        boolean kinked = Arrays.stream(parts).anyMatch(part -> !part.kink().arePoints());
-        return new RangedMatrix(
-                value,
-                new RangedMatrix.Ends(all[1], all[2]),
-                kinked ? new RangedMatrix.Ends(all[3], all[4]) : RangedMatrix.Ends.at(value));
+        return new Matrix(rows, cols, all);
     }
 }

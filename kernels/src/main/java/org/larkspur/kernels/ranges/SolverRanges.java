@@ -14,7 +14,7 @@ import org.larkspur.kernels.dense.Solvers;
 
 /** The ranges of solvers and decompositions, from first-order bounds. Each is exact for an input a few places away. */
 public final class SolverRanges {
-    private static final double BACKWARD_ERROR = 8 * Math.ulp(1.0);
+    static final double BACKWARD_ERROR = 8 * Math.ulp(1.0);
     private static final int POWER_STEPS = 12;
 
     private SolverRanges() {}

@@ -1,8 +1,11 @@
 package org.larkspur.kernels.ranges;
 
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
@@ -130,12 +133,18 @@ public final class SumRanges {
             Terms x = across[row];
             Terms y = down[col];
             int count = Math.min(x.count, y.count);
-            boolean anyOrder = full[cell] == 0 && (count <= 1 || sizes[cell] < 0x1p53 * x.finestBit * y.finestBit);
+            // Two terms have one order, and fusing changes nothing if neither product is rounded.
+            boolean exactPair = count == 2 && (x.onlyScales || y.onlyScales) && SafeRange.contains(sizes[cell]);
+            boolean anyOrder =
+                    full[cell] == 0 && (count <= 1 || exactPair || sizes[cell] < 0x1p53 * x.finestBit * y.finestBit);
             boolean neverNegative = (!x.negative && !y.negative) || (row == col && areSame(left, columns, row));
             double radius = full[cell] + (anyOrder ? 0 : rounding(count, sizes[cell]));
             // Where terms of both signs overflow, their order decides the result.
-            boolean clash =
-                    Double.isInfinite(sizes[cell]) && count > 1 && !neverNegative && (x.isMixed() || y.isMixed());
+            boolean clash = Double.isInfinite(sizes[cell])
+                    && count > 1
+                    && !neverNegative
+                    && (x.isMixed() || y.isMixed())
+                    && (full[cell] != 0 || isHugeBothWays(left.value(), row, right.value(), col));
             if (!x.surelyNaN && !y.surelyNaN) {
                 set(
                         ranges,
@@ -148,6 +157,13 @@ public final class SumRanges {
             }
         }
         return ranges.build();
+    }
+
+    private static boolean isHugeBothWays(Matrix left, int row, Matrix right, int col) {
+        DoubleSummaryStatistics terms = IntStream.range(0, left.cols())
+                .mapToDouble(i -> left.get(row, i) * right.get(i, col))
+                .summaryStatistics();
+        return !(Math.min(terms.getMax(), -terms.getMin()) < SafeRange.LARGEST);
     }
 
     /** Whether the product of these two rows is a sum of squares. */
@@ -218,6 +234,10 @@ public final class SumRanges {
         int count;
         double size;
         double finestBit = Double.POSITIVE_INFINITY;
+
+        /** Whether all are zeros or powers of two. */
+        boolean onlyScales = true;
+
         boolean negative;
         boolean positive;
         boolean unbounded;
@@ -238,6 +258,7 @@ public final class SumRanges {
             if (term != 0 && Double.isFinite(term)) {
                 size += Math.abs(term);
                 double bit = Math.ulp(term) * Long.lowestOneBit(Double.doubleToRawLongBits(term) | (1L << 52));
+                onlyScales &= bit == Math.abs(term);
                 finestBit = bit < finestBit ? bit : finestBit;
             }
         }

@@ -102,13 +102,15 @@ public final class RangeRules {
     }
 
     public static Supplier<Matrix> solution(Supplier<Matrix> recipe) {
-        return ruled("solve", recipe, step -> SolverRanges.ofSolution(step.input(0), step.input(1), step.result()));
+        RangeRule.OfSolver rule = step -> SolverRanges.ofSolution(step.input(0), step.input(1), step.result());
+        return ruled("solve", recipe, rule);
     }
 
     /** @param ranges of the input and the result */
     public static Supplier<Matrix> ofMatrix(
             String name, BiFunction<RangedMatrix, Matrix, RangedMatrix> ranges, Supplier<Matrix> recipe) {
-        return ruled(name, recipe, step -> ranges.apply(step.input(0), step.result()));
+        RangeRule.OfSolver rule = step -> ranges.apply(step.input(0), step.result());
+        return ruled(name, recipe, rule);
     }
 
     /** A cast to a truth value, or else one to a whole number. */

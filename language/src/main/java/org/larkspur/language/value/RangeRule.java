@@ -26,11 +26,17 @@ public interface RangeRule {
 
     RangedMatrix of(Step step);
 
+    /** The rule of a solver, which is exact for inputs a few places away. So its cells' errors are related. */
+    interface OfSolver extends RangeRule {}
+
     /** One operator, once its result is known. */
     interface Step {
         Matrix result();
 
         RangedMatrix input(int index);
+
+        /** The operator's result on the values of these inputs. */
+        Matrix rerun();
 
         /** The results of the same operator on all its inputs' low ends, and on all their high ends. */
         RangedMatrix.Ends onEnds(Function<RangedMatrix, RangedMatrix.Ends> which);

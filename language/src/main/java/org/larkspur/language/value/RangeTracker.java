@@ -2,6 +2,7 @@ package org.larkspur.language.value;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.algebra.ErrorCode;
@@ -10,12 +11,14 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.SampledRanges;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
 
 /**
- * Carries ranges along one run's graph. A range would grow without bound in a loop, so a value is cut back when it leaves
- * the turn that made it. The growth of errors in loops, and the branches inside them, are left to the perturbed runs.
+ * Carries ranges along one run's graph. A range would grow without bound in a loop, so a value that rests on an earlier turn
+ * is cut back when it leaves its own. The growth of errors in such values, and the branches that they decide inside the loop,
+ * are left to the perturbed runs.
  */
 public final class RangeTracker {
     private static final double KEPT_IN_LOOPS = 0x1p-44;
@@ -27,11 +30,17 @@ public final class RangeTracker {
 
     private final RangeObserver observer;
     private boolean inLoop;
+    private long loops;
     private long turn;
+    private long seeds;
 
     /** What is kept with a node. */
     static final class Track {
         private final boolean inLoop;
+
+        /** Counts the outermost loops. */
+        private final long loop;
+
         private final long turn;
 
         /** Null if the value is exact. A decomposition has those of its input, for its parts to go by. */
@@ -39,22 +48,29 @@ public final class RangeTracker {
 
         private RangedMatrix cut;
 
+        /** Samples of the errors in its ranges. Null unless the observer wants them, and they are related to any others. */
+        private Matrix errors;
+
+        private final long seed;
+
         /** A hash of how the value came about, or zero if no rounding went into it. */
         private long origin;
 
         private boolean restsOnLoop;
 
-        private Track(boolean inLoop, long turn) {
+        private Track(boolean inLoop, long loop, long turn, long seed) {
+            this.loop = loop;
+            this.seed = seed;
             this.inLoop = inLoop;
             this.turn = turn;
         }
 
         private boolean isCarriedTo(Track user) {
-            return inLoop && turn != user.turn;
+            return inLoop && user.inLoop && loop == user.loop && (restsOnLoop || turn != user.turn);
         }
 
         private RangedMatrix seenBy(Track user) {
-            if (!isCarriedTo(user)) {
+            if (!restsOnLoop || turn == user.turn) {
                 return ranges;
             }
             cut = cut == null ? cut(ranges) : cut;
@@ -63,7 +79,8 @@ public final class RangeTracker {
 
         /** Its memory, in doubles. */
         long cells() {
-            return ranges == null ? 0 : (ranges.kink().arePoints() ? 2L : 4L) * ranges.size() * (inLoop ? 2 : 1);
+            long ends = ranges == null ? 0 : (ranges.kink().arePoints() ? 2L : 4L) * ranges.size() * (inLoop ? 2 : 1);
+            return ends + (errors == null ? 0 : errors.values().length);
         }
     }
 
@@ -73,12 +90,13 @@ public final class RangeTracker {
 
     /** Says where the next instruction is. */
     public void at(boolean insideLoop, boolean endsTurn) {
+        loops += insideLoop && !inLoop ? 1 : 0;
         inLoop = insideLoop && !observer.proves();
         turn += endsTurn ? 1 : 0;
     }
 
     Track newTrack() {
-        return new Track(inLoop, turn);
+        return new Track(inLoop, loops, turn, mix(0, ++seeds));
     }
 
     /** Takes a node that has its value, and still has its inputs. */
@@ -88,7 +106,12 @@ public final class RangeTracker {
         if (node.kind == Lazy.Kind.DESCRIBED) {
             for (int i = 0; i < inputs.length; i++) {
                 if (node.inputs[i].value instanceof Matrix sent) {
-                    observer.broadcasts(new RangedMatrix(sent, inputs[i].full(), inputs[i].kink()));
+                    observer.broadcasts(
+                            new RangedMatrix(sent, inputs[i].full(), inputs[i].kink()),
+                            observer.relatesErrors()
+                                    ? Optional.of(
+                                            samplesOf(node.inputs[i], track).errors())
+                                    : Optional.empty());
                 }
             }
         } else if (node.value instanceof Matrix result) {
@@ -125,6 +148,9 @@ public final class RangeTracker {
         for (int i = 0; i < inputs.length; i++) {
             if (inputs[i] == ranges) {
                 track.origin = originOf(node.inputs[i]);
+                track.errors = observer.relatesErrors()
+                        ? samplesOf(node.inputs[i], track).errors()
+                        : null;
                 return;
             }
             origin = mix(
@@ -132,6 +158,32 @@ public final class RangeTracker {
                     inputs[i] != null && inputs[i].isExact() ? contentOf(inputs[i].value()) : originOf(node.inputs[i]));
         }
         track.origin = origin;
+        if (observer.relatesErrors()) {
+            relate(node, ruled == null ? RangeRule.MONOTONE : ruled.rule(), result);
+        }
+    }
+
+    /** The parts of a decomposition keep their ranges, since it is not made again. */
+    private static void relate(Lazy<?> node, RangeRule rule, Matrix result) {
+        Track track = node.track;
+        if (Arrays.stream(node.inputs).allMatch(input -> input.value instanceof Matrix || originOf(input) == 0)) {
+            SampledRanges[] inputs = Arrays.stream(node.inputs)
+                    .map(input -> input.value instanceof Matrix ? samplesOf(input, track) : null)
+                    .toArray(SampledRanges[]::new);
+            SampledRanges sampled = RelatedErrors.after(
+                    track.ranges, rule, inputs, others -> new Rerun(node, others, result), track.seed);
+            track.ranges = sampled.ranges();
+            track.errors = sampled.errors();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static SampledRanges samplesOf(Lazy<?> node, Track user) {
+        RangedMatrix ranges = rangesOf(node, user);
+        Track track = node.track;
+        return track != null && track.errors != null && ranges == track.ranges
+                ? new SampledRanges(ranges, track.errors)
+                : SampledRanges.unrelated(ranges, track == null ? 0 : ~track.seed);
     }
 
     void answered(Lazy<Matrix> node, Fragment fragment) {
@@ -149,7 +201,7 @@ public final class RangeTracker {
         for (Lazy<?> input : node.inputs) {
             if (originOf(input) != 0) {
                 track.origin = mix(track.origin, input.track.origin);
-                track.restsOnLoop |= input.track.restsOnLoop || input.track.isCarriedTo(track);
+                track.restsOnLoop |= input.track.isCarriedTo(track);
             }
         }
         return track;
@@ -186,12 +238,15 @@ public final class RangeTracker {
     /** Makes the run fail if the script takes a decision by the value, and some cell's ranges leave that open. */
     void decides(Graph graph, Central value, String what, Predicate<Range> isUndecided) {
         Lazy<Matrix> node = value.cells();
-        if (inLoop || node.track == null || (node.isKnown() && node.track.ranges == null)) {
+        if (node.track == null || (node.isKnown() && node.track.ranges == null)) {
             return;
         }
         Track here = newTrack();
         graph.check(
                 () -> {
+                    if (node.track.isCarriedTo(here)) {
+                        return true;
+                    }
                     RangedMatrix ranges = rangesOf(node, here);
                     for (int cell = 0; cell < ranges.size(); cell++) {
                         Range full = ranges.full().get(cell);
@@ -283,6 +338,12 @@ public final class RangeTracker {
         @Override
         public RangedMatrix input(int index) {
             return inputs[index];
+        }
+
+        @Override
+        public Matrix rerun() {
+            return new Matrix(
+                    result.rows(), result.cols(), on(input -> input.value().values()));
         }
 
         @Override

@@ -90,6 +90,10 @@ public final class Lowering {
         return new LiveValue(line, materialization.at(line), cohort -> rules.apply(stages, cohort, value));
     }
 
+    public List<Fragment> sumsOfParts(Fragment aggregate) {
+        return separateSites.sumsOfParts(aggregate);
+    }
+
     public SiteGroups groups() {
         return groups;
     }

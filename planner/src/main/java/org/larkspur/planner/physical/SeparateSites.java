@@ -1,10 +1,15 @@
 package org.larkspur.planner.physical;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -75,6 +80,41 @@ public final class SeparateSites {
             }
         }
         return Optional.of(pieces);
+    }
+
+    /**
+     * Of an aggregate over several groups: a sum of each largest value in its recipe that one group computes alone. Those are
+     * what the groups put into a masked product, or into a piece.
+     */
+    public List<Fragment> sumsOfParts(Fragment fragment) {
+        if (groups.localize(fragment).isPresent()) {
+            return List.of();
+        }
+        List<RowExpr> filters = fragment.cohort().filters();
+        Deque<RowExpr> open = new ArrayDeque<>(fragment.operands());
+        filters.forEach(filter -> open.add(filter.zip(BinaryOp.NOT_EQUAL, RowExpr.constant(0))));
+        Set<RowExpr> seen = new HashSet<>();
+        List<Fragment> sums = new ArrayList<>();
+        while (!open.isEmpty()) {
+            RowExpr value = open.remove();
+            if (!seen.add(value)) {
+                continue;
+            }
+            for (Columns part : columnsByOwner(value)) {
+                if (part.owner == NO_ONE) {
+                    open.addAll(value.inputs());
+                } else if (part.owner != ANYONE) {
+                    List<RowExpr> own = filters.stream()
+                            .filter(filter -> owners.of(filter)[0] == part.owner)
+                            .map(filter -> project(filter, part.owner))
+                            .toList();
+                    groups.localize(new Fragment.Sums(
+                                    new Cohort(fragment.cohort().base(), own), part.expr))
+                            .ifPresent(sums::add);
+                }
+            }
+        }
+        return sums;
     }
 
     /** The whole aggregate, from the value of each of its pieces. */

@@ -15,6 +15,7 @@ final class RangeChecks {
         Wire.RangeCheck.Builder wire = Wire.RangeCheck.newBuilder()
                 .setFragment(fragments.indexOf(check.fragment()))
                 .setFull(check.scope() == RangeCheck.Scope.FULL)
+                .setShare(check.scope() == RangeCheck.Scope.SHARE_OF_KINK)
                 .addAllRoots(check.roots())
                 .setAllowance(Matrices.broadcast(check.allowance()));
         for (RangeCheck.Step step : check.steps()) {
@@ -34,7 +35,9 @@ final class RangeChecks {
                 .toList();
         return new RangeCheck(
                 fragments.get(wire.getFragment()),
-                wire.getFull() ? RangeCheck.Scope.FULL : RangeCheck.Scope.KINK,
+                wire.getFull()
+                        ? RangeCheck.Scope.FULL
+                        : wire.getShare() ? RangeCheck.Scope.SHARE_OF_KINK : RangeCheck.Scope.KINK,
                 steps,
                 List.copyOf(wire.getRootsList()),
                 Matrices.decode(wire.getAllowance()));

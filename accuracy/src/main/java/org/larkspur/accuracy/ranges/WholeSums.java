@@ -1,0 +1,61 @@
+package org.larkspur.accuracy.ranges;
+
+import java.util.Arrays;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
+
+/**
+ * A sum that is whole at every site is moved by no perturbed run. Yet its terms may be stored fractions, such as 0.1 in 400
+ * rows, and then another engine's sum is not whole. Only the sites can tell.
+ */
+final class WholeSums {
+    private static final int DEPTH = 5;
+
+    private WholeSums() {}
+
+    /** The allowance with which the sites confirm that the doubtful cells are exact. It is zero in those. */
+    static Matrix allowance(Matrix answer, AggregateHistory.Entry entry) {
+        return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
+            double value = answer.get(row, col);
+            boolean doubtful = value != 0
+                    && value == Math.rint(value)
+                    && RangeCheck.addsExactly(Math.abs(value))
+                    && entry.moved(row * answer.cols() + col) == 0;
+            return doubtful ? 0 : RangeCheck.ANY_FINITE_WIDTH;
+        });
+    }
+
+    /** A count is never in doubt. Nor is a table, whose check would take too long. */
+    static boolean areInDoubt(Fragment aggregate, AggregateHistory.Entry entry) {
+        Matrix answer = entry.answer();
+        return !(aggregate instanceof Fragment.Extremes)
+                && (answer.rows() == 1 || answer.cols() == 1)
+                && Arrays.stream(allowance(answer, entry).values()).anyMatch(cell -> cell == 0)
+                && !aggregate.operands().stream().allMatch(operand -> isWhole(operand, DEPTH));
+    }
+
+    private static boolean isWhole(RowExpr value, int depth) {
+        boolean keepsWholes = switch (value.op()) {
+            case RowOp.Binary(BinaryOp function) -> function.adds() || function == BinaryOp.MULTIPLY;
+            case RowOp.Fold(RowFold function) -> function == RowFold.SUM;
+            case RowOp.Select _, RowOp.Concat _ -> true;
+            default -> false;
+        };
+        if (keepsWholes) {
+            return depth > 0 && value.inputs().stream().allMatch(input -> isWhole(input, depth - 1));
+        }
+        return switch (value.op()) {
+            case RowOp.Constant(Matrix row) -> Arrays.stream(row.values()).allMatch(cell -> cell == Math.rint(cell));
+            case RowOp.Unary(UnaryOp function) -> function.isLogical();
+            case RowOp.Binary(BinaryOp function) -> function.isLogical();
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,66 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.ErrorCode;
+
+/** Ranges go into loops, to a partner's columns, and to sums that only came out whole. */
+class ReachOfRangesTest {
+    /** The value {@code d} is zero but for rounding, and no perturbed run is likely to make it {@code tie}. */
+    private static final String OPENING = """
+            X = read('X'); x = X[, 1]; p = exp(X[, 2]); quarter = X[, 3]; tiny = X[, 4]; Z = read('Z')
+            d = mean(p * 7) / mean(p) / 7 - 1; tie = 11 * 2 ^ (-52)
+            """;
+
+    private final Random random = new Random(5);
+    private final MemoryConsortium consortium = new MemoryConsortium()
+            .atLenders("X", table(4, (row, col) -> switch (col) {
+                case 2 -> 0.25;
+                case 3 -> row % 50 == 20 ? Math.nextUp(0.5) : 0.5;
+                default -> random.nextGaussian();
+            }))
+            .atPartner("Z", table(2, (_, _) -> 1 + random.nextDouble()))
+            .optingIn();
+    private final Scripts scripts = new Scripts(consortium, OPENING);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 1; for (i in 1:2) { if (d == tie) B = 2 }",
+                "for (i in 1:2) e = mean(p * 7 * i) / mean(p) / 7 / i - 1; B = 2 + (e == tie)",
+                "B = 0; for (i in 1:9) B = B + mean(p * (d + (i - 9) * p / p != tie))",
+                "B = 0; for (i in 1:140) B = B + mean(p * (d + (i - 140) * p / p != tie))",
+                "k = 1; for (i in 1:5) k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 3e-16)",
+                "B = t(p * (d * p / p != tie)) %*% Z",
+                "B = t(p) %*% (Z * (d * Z / Z != tie))",
+                "B = colSums(d * cbind(p, Z) / cbind(p, Z) != tie)"
+            })
+    void oneParticularRoundingIsRefused(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 0; for (i in 1:9) { if (mean(p) > i / 4) B = B + mean(p > i * mean(p)) }",
+                "B = t(max(x - mean(x), 0)) %*% (Z > colMeans(Z))",
+                "B = colSums(abs(cbind(x, Z) - colMeans(cbind(x, Z))))",
+                "B = 2 + (sum(quarter) == nrow(X) / 4) + mean(quarter > mean(quarter))"
+            })
+    void whatRoundingDoesNotDecideIsReturned(String script) throws InterruptedException {
+        scripts.assertRight(script);
+    }
+
+    /** The terms' last bits are lost in each site's sum. */
+    @Test
+    void aSumThatIsWholeAtEverySiteIsExactOnlyIfItsTermsAre() throws InterruptedException {
+        assertThat(scripts.run("B = sum(tiny)").get(0, 0)).isEqualTo(MemoryConsortium.ROWS / 2);
+        scripts.assertFails("B = 2 + (sum(tiny) == nrow(X) / 2)", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("B = 2 + mean(tiny > mean(tiny))", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+}
