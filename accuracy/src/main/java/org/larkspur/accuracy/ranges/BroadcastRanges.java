@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.approval.CanonicalText;
@@ -16,8 +16,8 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.CellNames;
-import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /** The ranges of the values in one run's recipes. They go by the very arrays, since a literal may have the same bits. */
@@ -25,41 +25,47 @@ final class BroadcastRanges {
     private static final int MOST_SINGLE_CELLS = 1 << 14;
 
     private static final Step EXACT = new Step(List.of(), Step.EXACT);
+    private static final SingleCell EXACT_CELL = new SingleCell(List.of(), CellNames.NONE);
 
     private final Map<double[], Step> endsOf = new WeakHashMap<>();
     private final KnownExtremes extremes = new KnownExtremes(this::endsOf);
 
     /** A recipe may cut a few cells from a row of them, which makes a new array. Those are found by their values. */
-    private final Map<Double, double[]> singleCells = new HashMap<>();
+    private final Map<Double, SingleCell> singleCells = new HashMap<>();
+
+    private record SingleCell(List<Double> ends, double name) {}
 
     private record Key(Lineage node, Step step) {}
 
-    void add(RangedMatrix value) {
+    void add(RangedMatrix value, Optional<Matrix> errors) {
         if (value.isExact()) {
             endsOf.put(value.value().values(), EXACT);
             return;
         }
-        List<double[]> rows = Stream.of(value.full(), value.kink())
-                .filter(ends -> !ends.arePoints())
-                .flatMap(ends -> Stream.of(ends.low(), ends.high()))
-                .toList();
-        double[] cells = new double[rows.size() * value.size()];
-        for (int row = 0; row < rows.size(); row++) {
-            System.arraycopy(rows.get(row), 0, cells, row * value.size(), value.size());
+        List<double[]> parts =
+                new ArrayList<>(List.of(value.full().low(), value.full().high()));
+        if (!value.kink().arePoints() || errors.isPresent()) {
+            parts.addAll(List.of(value.kink().low(), value.kink().high()));
         }
+        errors.ifPresent(samples -> parts.add(samples.values()));
+        double[] cells = parts.stream().flatMapToDouble(Arrays::stream).toArray();
+        Matrix ends = new Matrix(cells.length / value.size(), value.size(), cells);
         double[] names = new double[value.size()];
         Arrays.setAll(names, value::name);
-        endsOf.put(value.value().values(), ranged(new Matrix(rows.size(), value.size(), cells), names));
+        endsOf.put(value.value().values(), ranged(ends, names));
         if (singleCells.size() > MOST_SINGLE_CELLS) {
             singleCells.clear();
         }
         for (int cell = 0; value.rows() == 1 && value.cols() > 1 && cell < value.size(); cell++) {
-            Range full = value.full().get(cell);
-            Range kink = value.kink().get(cell);
-            if (full.isOpen()) {
+            int col = cell;
+            if (value.full().get(cell).isOpen()) {
                 singleCells.put(
                         value.value().values()[cell],
-                        new double[] {full.low(), full.high(), kink.low(), kink.high(), names[cell]});
+                        new SingleCell(
+                                IntStream.range(0, Math.min(ends.rows(), 4))
+                                        .mapToObj(row -> ends.get(row, col))
+                                        .toList(),
+                                names[cell]));
             }
         }
     }
@@ -108,23 +114,18 @@ final class BroadcastRanges {
                 .orElse(EXACT);
     }
 
+    /** Two equal cells may be two values, so their errors are never taken for related. */
     private Step byValue(double[] values) {
-        double[] ends = new double[4 * values.length];
-        double[] names = new double[values.length];
-        boolean ranged = false;
-        boolean kinked = false;
-        for (int cell = 0; cell < values.length; cell++) {
-            double[] known = singleCells.get(values[cell]);
-            names[cell] = known == null ? CellNames.NONE : known[4];
-            ranged |= known != null;
-            kinked |= known != null && known[2] < known[3];
-            for (int row = 0; row < 4; row++) {
-                ends[row * values.length + cell] = known == null ? values[cell] : known[row];
-            }
-        }
-        int rows = kinked ? 4 : 2;
-        return ranged
-                ? ranged(new Matrix(rows, values.length, Arrays.copyOf(ends, rows * values.length)), names)
-                : EXACT;
+        List<SingleCell> known = Arrays.stream(values)
+                .mapToObj(value -> singleCells.getOrDefault(value, EXACT_CELL))
+                .toList();
+        int rows = known.stream().mapToInt(cell -> cell.ends.size()).max().orElse(0);
+        Cellwise.Cell end = (row, cell) ->
+                row < known.get(cell).ends.size() ? known.get(cell).ends.get(row) : values[cell];
+        return rows == 0
+                ? EXACT
+                : ranged(
+                        Cellwise.tabulate(rows, values.length, end),
+                        known.stream().mapToDouble(SingleCell::name).toArray());
     }
 }
