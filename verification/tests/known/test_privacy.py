@@ -2,13 +2,11 @@
 
 import json
 import stat
-import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from ...harness.cluster import eventually
 from ...harness.command import larkspur
 from ...harness.data import key_of, write_csv
 from .. import expect
@@ -84,19 +82,3 @@ def test_other_users_cannot_read_a_nodes_state(shared, node):
         return [path.name] if mode & stat.S_IROTH else []
 
     assert readable(Path(shared.nodes[node]["dir"])) == []
-
-
-@known_issue("S11: `sites` is read only at the start, so a site that is taken out of it goes on serving")
-def test_a_site_that_is_taken_off_the_list_is_in_no_result(start, tmp_path):
-    tables.write_loans(tmp_path / "data")
-    cluster = start()
-    config = cluster.folder / "nodes" / "coordinator-1" / "config.json"
-
-    config.write_text(json.dumps(json.loads(config.read_text()) | {"sites": ["north"]}))
-
-    def south_is_left_out():
-        time.sleep(1)
-        outcome = cluster.run(COLUMNS + 'write(sum(salary), "sum")', {}, timeout=20)
-        return outcome.completed and "south" not in outcome.job["versions"]
-
-    eventually(south_is_left_out, 10, "a job without south")

@@ -73,6 +73,24 @@ public record CoordinatorConfig(
         return JsonFile.read(file, CoordinatorConfig.class, Map.of("wan_mbit", "1000"));
     }
 
+    CoordinatorConfig withSites(List<String> others) {
+        return new CoordinatorConfig(
+                name,
+                stateDir,
+                markDir,
+                certificate,
+                privateKey,
+                ca,
+                tokensFile,
+                bindHost,
+                apiPort,
+                sitePort,
+                ledgerPort,
+                wanMbit,
+                others,
+                coordinators);
+    }
+
     double wanBytesPerSecond() {
         return wanMbit * 1e6 / Byte.SIZE;
     }

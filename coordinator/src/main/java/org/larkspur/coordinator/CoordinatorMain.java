@@ -20,7 +20,7 @@ public final class CoordinatorMain {
         FatalErrors.install();
         FatalErrors.lingerOnAFullHeap(Duration.ofSeconds(5));
         try { // There is no orderly way out: all that matters is in the ledger, so a stop may as well be a crash.
-            CoordinatorNode.serve(CoordinatorConfig.read(Path.of(args[0])));
+            CoordinatorNode.serve(Path.of(args[0]));
         } catch (IOException | RuntimeException e) {
             System.err.println("error: the coordinator cannot start: " + e);
             System.exit(1);

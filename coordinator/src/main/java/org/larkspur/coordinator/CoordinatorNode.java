@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
 
-    private static final Duration DISK_WATCH_PERIOD = Duration.ofSeconds(1);
+    private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private Ledger ledger;
@@ -56,32 +57,42 @@ public final class CoordinatorNode implements AutoCloseable {
 
     /**
      * Runs a coordinator until the thread is interrupted. A write that fails, as on a full disk, stops the ledger for
-     * good, so the coordinator is then put together anew. To the others that is only a restart.
+     * good, so the coordinator is then put together anew. To the others that is only a restart. The same is done when
+     * the file's list of sites changes, so that nothing of a removed site is left in any part.
      *
      * @throws IOException if it cannot start the first time
      */
-    public static void serve(CoordinatorConfig config) throws IOException, InterruptedException {
+    public static void serve(Path file) throws IOException, InterruptedException {
+        ListedSites listed = new ListedSites(file);
         // Before the ledger opens, since a leader that then failed to listen would have spent an attempt of each job.
-        for (InetSocketAddress address : config.addresses()) {
+        for (InetSocketAddress address : listed.config().addresses()) {
             PortWait.untilFree(address, PortWait.PATIENCE, LOG::warn);
         }
-        for (CoordinatorNode next = new CoordinatorNode(config); ; next = startOnceAble(config)) {
+        for (CoordinatorNode next = new CoordinatorNode(listed.config()); ; next = startOnceAble(listed)) {
             try (CoordinatorNode node = next) {
-                while (node.ledger.status().role() != ReplicaStatus.Role.STOPPED) {
-                    Thread.sleep(DISK_WATCH_PERIOD);
-                }
-                LOG.error(
-                        "the ledger has stopped, most likely since it could not write to its disk; the coordinator will start again once it can");
+                node.awaitReasonToRestart(listed);
             }
         }
     }
 
-    private static CoordinatorNode startOnceAble(CoordinatorConfig config) throws InterruptedException {
+    private void awaitReasonToRestart(ListedSites listed) throws InterruptedException {
+        while (ledger.status().role() != ReplicaStatus.Role.STOPPED) {
+            Thread.sleep(WATCH_PERIOD);
+            if (listed.reread()) {
+                return;
+            }
+        }
+        LOG.error(
+                "the ledger has stopped, most likely since it could not write to its disk; the coordinator will start again once it can");
+    }
+
+    private static CoordinatorNode startOnceAble(ListedSites listed) throws InterruptedException {
         String trouble = null;
         while (true) {
-            Thread.sleep(DISK_WATCH_PERIOD);
+            Thread.sleep(WATCH_PERIOD);
+            listed.reread();
             try {
-                return new CoordinatorNode(config);
+                return new CoordinatorNode(listed.config());
             } catch (IOException | RuntimeException e) {
                 if (!e.toString().equals(trouble)) {
                     LOG.warn("the coordinator cannot start yet: {}", e.toString());

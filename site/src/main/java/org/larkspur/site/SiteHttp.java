@@ -56,7 +56,7 @@ final class SiteHttp implements AutoCloseable {
 
     private Reply health() {
         Optional<SiteNode> running = node;
-        String state = running.map(site -> site.logFault().orElse("serving")).orElse("starting");
+        String state = running.map(site -> site.fault().orElse("serving")).orElse("starting");
         boolean ready = state.equals("serving");
         String version = running.map(site -> "\"" + site.store().current().version() + "\"")
                 .orElse("null");

@@ -20,7 +20,7 @@ final class SiteMetrics {
 
     SiteMetrics(Supplier<Optional<SiteNode>> node) {
         this.node = node;
-        gauge("ready", "1 while the site can answer", site -> site.logFault().isPresent() ? 0 : 1);
+        gauge("ready", "1 while the site can answer", site -> site.fault().isPresent() ? 0 : 1);
         gauge(
                 "log_archive_failing",
                 "1 while old segments cannot be archived",

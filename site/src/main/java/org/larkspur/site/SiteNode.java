@@ -133,8 +133,14 @@ public record SiteNode(
                 GRACE);
     }
 
-    /** Why the boundary log lets nothing leave, if it does not. */
-    Optional<String> logFault() {
+    /** Why the site can answer no job, if it cannot. */
+    Optional<String> fault() {
+        return logFault()
+                .or(() -> store.intact() ? Optional.empty() : Optional.of("store damaged"))
+                .or(gateway::fault);
+    }
+
+    private Optional<String> logFault() {
         if (gateway.logRolledBack()) {
             return Optional.of("boundary log rolled back");
         }

@@ -9,13 +9,14 @@ import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.larkspur.cli.client.Https;
+import org.larkspur.site.gateway.Gateway;
 
 /** Asks nodes how they are. */
 final class HealthProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Pattern READY_WORKERS = Pattern.compile("(?m)^larkspur_site_workers (\\d+)");
 
-    /** A site is ready once it serves its data, and a coordinator when it leads and has heard from every site. */
+    /** A site is ready once it holds its data, and a coordinator when it leads and has heard from every site. */
     enum State {
         READY,
         WAITING,
@@ -49,7 +50,8 @@ final class HealthProbe {
         HttpRequest request =
                 HttpRequest.newBuilder(base.resolve("/health")).timeout(TIMEOUT).build();
         try {
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200
+            HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
+            return reply.statusCode() == 200 || reply.body().contains(Gateway.NO_COORDINATOR)
                     ? State.READY
                     : State.WAITING;
         } catch (IOException e) {

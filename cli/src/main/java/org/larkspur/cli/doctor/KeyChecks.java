@@ -1,6 +1,7 @@
 package org.larkspur.cli.doctor;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -9,9 +10,11 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 
@@ -28,6 +31,28 @@ record KeyChecks(Identity node, Path authority, Path certificate, Path key) {
         return List.of(
                 Finding.of("certificate", () -> checkCertificate(credentials(), now)),
                 Finding.of("private key", () -> checkKey(credentials())));
+    }
+
+    /** Clients accept a coordinator only if its certificate names the host that they dial. */
+    Finding covers(String host) {
+        return Finding.of("host name", () -> {
+            Collection<List<?>> names =
+                    Objects.requireNonNullElse(credentials().certificate().getSubjectAlternativeNames(), List.of());
+            return names.stream().anyMatch(name -> name.get(1) instanceof String text && stands(text, host))
+                    ? Finding.ok("host name", "the certificate is valid for " + host)
+                    : Finding.failed(
+                            "host name",
+                            "the certificate is not valid for %s, so every client refuses it; sign it again with --host %s"
+                                    .formatted(host, host));
+        });
+    }
+
+    private static boolean stands(String name, String host) {
+        try {
+            return InetAddress.ofLiteral(name).equals(InetAddress.ofLiteral(host));
+        } catch (IllegalArgumentException notBothAddresses) {
+            return name.equalsIgnoreCase(host) || name.equalsIgnoreCase(host.replaceFirst("^[^.]+", "*"));
+        }
     }
 
     private Finding checkCertificate(Credentials credentials, Instant now) {

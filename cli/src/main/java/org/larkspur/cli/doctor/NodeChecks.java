@@ -14,6 +14,7 @@ import org.larkspur.coordinator.CoordinatorConfig;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.policy.SitePolicy;
 
@@ -43,13 +44,17 @@ final class NodeChecks {
         findings.add(DiskChecks.apart("boundary log's copy", site.boundaryLogCopy(), site.boundaryLog()));
         site.boundaryLogArchives().forEach(archive -> findings.add(DiskChecks.room("log archive", archive, 0)));
         findings.add(DiskChecks.apart("marks", site.markDir(), site.stateDir()));
-        site.coordinators().forEach(peer -> findings.add(Reachability.of(peer.name(), peer.host(), peer.port(), keys)));
+        site.coordinators()
+                .forEach(peer ->
+                        findings.add(Reachability.forSite(new Endpoint(peer.name(), peer.host(), peer.port()), keys)));
         URI pages =
                 URI.create("http://" + site.http().host() + ":" + site.http().port());
         ProtocolChecks.healthOf(pages, tls.authority()).ifPresent(health -> {
             findings.add(ProtocolChecks.in(health));
             String state = health.path("state").asText();
-            if (state.startsWith("boundary log")) {
+            if (state.equals("starting")) {
+                findings.add(Finding.warning("service", "the site is still starting, or rebuilds its store"));
+            } else if (!state.equals("serving")) {
                 findings.add(
                         Finding.failed("service", state + ", so nothing leaves; the site's output says what to do"));
             }
@@ -73,6 +78,7 @@ final class NodeChecks {
                 URI address = URI.create("tls://" + peer.ledger());
                 findings.add(Reachability.of(peer.name(), address.getHost(), address.getPort(), keys));
             } else {
+                findings.add(keys.covers(peer.api().getHost()));
                 ProtocolChecks.at(peer.api(), config.ca()).ifPresent(findings::add);
             }
         }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLHandshakeException;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.client.Https;
 import org.larkspur.protocol.ProtocolVersion;
@@ -40,17 +41,29 @@ final class ProtocolChecks {
 
     /** Empty if the node is not running, as it need not be for its other checks. */
     static Optional<Finding> at(URI node, Path authority) throws InterruptedException {
-        return healthOf(node, authority).map(ProtocolChecks::in);
+        try {
+            return Optional.of(in(fetchHealth(node, authority)));
+        } catch (SSLHandshakeException e) {
+            return Optional.of(Finding.failed("api", "no client can connect to " + node + ": " + e.getMessage()));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     static Optional<JsonNode> healthOf(URI node, Path authority) throws InterruptedException {
+        try {
+            return Optional.of(fetchHealth(node, authority));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static JsonNode fetchHealth(URI node, Path authority) throws IOException, InterruptedException {
         HttpRequest request =
                 HttpRequest.newBuilder(node.resolve("/health")).timeout(TIMEOUT).build();
         try (HttpClient http = Https.trusting(authority)) {
-            return Optional.of(Json.MAPPER.readTree(
-                    http.send(request, HttpResponse.BodyHandlers.ofString()).body()));
-        } catch (IOException _) {
-            return Optional.empty();
+            return Json.MAPPER.readTree(
+                    http.send(request, HttpResponse.BodyHandlers.ofString()).body());
         }
     }
 }

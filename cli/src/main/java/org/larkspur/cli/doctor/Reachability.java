@@ -4,15 +4,32 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import javax.net.ssl.SSLSocket;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.link.AdmissionCheck;
+import org.larkspur.protocol.link.Endpoint;
 
-/** Whether a coordinator answers at an address, and is the one that it should be. Nothing is sent but a handshake. */
+/** Whether a coordinator answers at an address, and is the one that it should be. No message is sent. */
 final class Reachability {
     private static final int TIMEOUT_MS = 5000;
+    private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(20);
 
     private Reachability() {}
+
+    /** For a site, which the coordinator must also admit. */
+    static Finding forSite(Endpoint coordinator, KeyChecks keys) {
+        Finding reached = of(coordinator.name(), coordinator.host(), coordinator.port(), keys);
+        if (reached.verdict() != Finding.Verdict.OK) {
+            return reached;
+        }
+        return Finding.of(
+                reached.subject(),
+                () -> AdmissionCheck.objectionOf(coordinator, keys.credentials(), ADMISSION_TIMEOUT)
+                        .map(objection -> Finding.failed(reached.subject(), objection))
+                        .orElse(reached));
+    }
 
     static Finding of(String coordinator, String host, int port, KeyChecks keys) {
         String subject = "link to " + coordinator;

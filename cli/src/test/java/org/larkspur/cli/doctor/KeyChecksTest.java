@@ -77,6 +77,24 @@ class KeyChecksTest {
                 .allMatch(finding -> finding.detail().contains("nowhere"));
     }
 
+    @Test
+    void aHostThatTheCertificateLacksIsFound() throws IOException {
+        Path hub = scratch.resolve("hub");
+        Authority.create()
+                .issueToCoordinator("hub", List.of("Hub.example", "*.wide.example", "10.0.0.1", "::1"))
+                .save(hub);
+        KeyChecks checks = new KeyChecks(
+                new Identity("hub", Role.COORDINATOR),
+                hub.resolve(Credentials.AUTHORITY_FILE),
+                hub.resolve(Credentials.CERTIFICATE_FILE),
+                hub.resolve(Credentials.KEY_FILE));
+
+        assertThat(List.of("hub", "hub.example", "a.wide.example", "10.0.0.1", "[::1]"))
+                .allMatch(host -> checks.covers(host).verdict() == Finding.Verdict.OK);
+        assertThat(List.of("other.example", "a.b.wide.example", "10.0.0.2"))
+                .allMatch(host -> checks.covers(host).verdict() == Finding.Verdict.FAILED);
+    }
+
     private List<Finding> complaints(String authorityFrom, String certificateFrom, String keyFrom, int daysOn) {
         KeyChecks checks = new KeyChecks(
                 BANK,

@@ -89,6 +89,10 @@ final class TestSite implements AutoCloseable {
         return store.publish(Map.of(name, rows(edition)));
     }
 
+    Optional<String> fault() {
+        return gateway.fault();
+    }
+
     int versionsAfterUpkeep() {
         store.upkeep(0);
         return store.versionsHeld();

@@ -10,4 +10,9 @@ public interface Acceptor {
      * @return empty to turn the site away
      */
     Optional<Link.Listener> accept(SiteId site, LinkKind kind, Link link);
+
+    /** Whether {@link #accept} would take the site's call. */
+    default boolean lists(SiteId site) {
+        return true;
+    }
 }

@@ -45,6 +45,10 @@ public final class LinkServer implements AutoCloseable {
         for (LinkKind kind : LinkKind.values()) {
             service.addMethod(kind.method(), (call, headers) -> answer(kind, call, headers));
         }
+        service.addMethod(AdmissionCheck.METHOD, (call, headers) -> {
+            call.close(judge(MutualTls.peerOf(call.getAttributes()), headers), new Metadata());
+            return new ServerCall.Listener<>() {};
+        });
         this.server = NettyServerBuilder.forAddress(address)
                 .sslContext(MutualTls.forServer(credentials))
                 .bossEventLoopGroup(loops.group)
@@ -103,6 +107,14 @@ public final class LinkServer implements AutoCloseable {
         call.sendHeaders(VersionHeader.stating(protocol));
         call.request(1);
         return link.forwardTo(listener.get());
+    }
+
+    private Status judge(Optional<Identity> peer, Metadata headers) {
+        if (peer.filter(node -> node.role() == Role.SITE && acceptor.lists(new SiteId(node.name())))
+                .isEmpty()) {
+            return Status.PERMISSION_DENIED;
+        }
+        return VersionHeader.in(headers) == protocol.spoken() ? Status.OK : Status.FAILED_PRECONDITION;
     }
 
     /** With a direct executor, a call starts on the loop that serves its connection. */

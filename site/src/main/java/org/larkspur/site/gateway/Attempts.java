@@ -95,6 +95,10 @@ final class Attempts {
         return fence.term();
     }
 
+    boolean fenceFailing() {
+        return fence.failing();
+    }
+
     Suspects suspects() {
         return suspects;
     }

@@ -1,19 +1,28 @@
 package org.larkspur.site.gateway;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.larkspur.protocol.disk.Durable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The highest term of any leader that this site has heard. It is kept off the state disk, so that not even a site that
  * has lost its disk serves a deposed leader.
  */
 final class Fence {
+    private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
+
+    /** The session must end, so that its leader sends again whatever it has sent. */
+    static final class NotStored extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final Path file;
     private volatile long term;
+    private volatile boolean failing;
 
     Fence(Path markFolder) throws IOException {
         this.file = Durable.createFolder(markFolder).resolve("fence");
@@ -29,6 +38,11 @@ final class Fence {
         return term;
     }
 
+    /** Whether the last new term could not be stored, so that its leader is not followed. */
+    boolean failing() {
+        return failing;
+    }
+
     /** @return whether the term is new, in which case it is on disk by now */
     synchronized boolean raise(long heard) {
         if (heard <= term) {
@@ -37,8 +51,13 @@ final class Fence {
         try {
             Durable.write(file, (heard + "\n").getBytes(StandardCharsets.US_ASCII));
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            if (!failing) {
+                LOG.error("The new leader is not served until {} can be written: {}", file, e.toString());
+            }
+            failing = true;
+            throw new NotStored();
         }
+        failing = false;
         term = heard;
         return true;
     }

@@ -20,7 +20,11 @@ import org.larkspur.site.store.SiteStore;
 
 /** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */
 public final class Gateway implements AutoCloseable {
+    public static final String NO_COORDINATOR = "not connected to any coordinator";
+
     private static final Duration BETWEEN_CALLS = Duration.ofMillis(500);
+    /** Longer than it takes to dial again. */
+    private static final Duration ALONE = Duration.ofSeconds(10);
 
     private record Call(Session session, long dialledAt) {}
 
@@ -34,6 +38,7 @@ public final class Gateway implements AutoCloseable {
     private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
     private Runnable stopDialling = () -> {};
     private boolean closed;
+    private volatile long admittedAt;
 
     /** @param markFolder outlives the state disk
      * @param joins is closed with the gateway */
@@ -71,6 +76,14 @@ public final class Gateway implements AutoCloseable {
         return status.rolledBack();
     }
 
+    /** Why no job can reach the site, if none can. */
+    public Optional<String> fault() {
+        if (attempts.fenceFailing()) {
+            return Optional.of("fence unwritable");
+        }
+        return clock.hasPassed(ALONE, admittedAt) ? Optional.of(NO_COORDINATOR) : Optional.empty();
+    }
+
     /** Call it if the process is about to exit of this failure. */
     public void dying(Throwable cause) {
         attempts.suspects().died(cause);
@@ -94,6 +107,9 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         clock.tick();
+        if (calls.values().stream().anyMatch(call -> call.session().isLive())) {
+            admittedAt = clock.nanos();
+        }
 
         attempts.expire();
         calls.forEach((coordinator, call) -> {

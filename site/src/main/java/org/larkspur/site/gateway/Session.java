@@ -48,6 +48,7 @@ final class Session {
     private final List<LinkListener> listeners = new ArrayList<>();
     private final OlderAnnouncements<CatalogAnnouncement> older = new OlderAnnouncements<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
+    private volatile boolean admitted;
 
     Session(
             String coordinator,
@@ -71,6 +72,11 @@ final class Session {
         LinkListener listener = new LinkListener(kind);
         listeners.add(listener);
         return listener;
+    }
+
+    /** Whether the coordinator has taken the site's call, and is still heard. */
+    boolean isLive() {
+        return admitted && !isOver();
     }
 
     boolean isOver() {
@@ -115,6 +121,7 @@ final class Session {
                 beat.getTerm(),
                 beat.getLeasesList().stream().map(Identifiers::decode).toList(),
                 beat.getNamesAll());
+        admitted = true;
         announce();
         heartbeats.answer(beat, attempts.fence());
     }
@@ -210,7 +217,11 @@ final class Session {
         public void received(ByteString message) {
             bytesArrived();
             if (kind == LinkKind.MAIN && !outbox.isClosed()) {
-                handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
+                try {
+                    handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
+                } catch (Fence.NotStored _) {
+                    close();
+                }
             }
         }
 

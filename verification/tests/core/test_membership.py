@@ -1,0 +1,36 @@
+"""A site that is taken out of `sites` is in no result (S11), and it is not called sound (P2)."""
+
+import json
+
+import numpy as np
+
+from ...harness.cluster import eventually, running_cluster
+from ...harness.command import larkspur
+from ...harness.data import write_split
+
+TOTAL = 'write(sum(read("loans")), "total")'
+
+
+def test_a_site_is_removed_and_put_back_while_the_coordinator_runs(tmp_path):
+    write_split(tmp_path / "data", "loans", np.full((300, 1), 2.0), {"north": 100, "south": 200})
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as cluster:
+        hub, north, south = (cluster.folder / "nodes" / node / "config.json" for node in ("coordinator-1", "north", "south"))
+        settings = json.loads(hub.read_text())
+
+        hub.write_text(json.dumps(settings)[:-20])
+        assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
+
+        hub.write_text(json.dumps(settings | {"sites": ["north"]}))
+        eventually(lambda: not cluster.is_ready("south"), 120, "south to know that it is turned away")
+        eventually(cluster.leader, 120, "a leader")
+        outcome = cluster.run(TOTAL, {})
+        assert outcome.outputs["total"].item() == 200 and "south" not in outcome.job["versions"]
+
+        doctor = larkspur("doctor", south, check=False)
+        assert doctor.returncode == 1 and "turns this site away" in doctor.stdout
+        eventually(lambda: cluster.is_ready("north"), 120, "north")
+        larkspur("doctor", north)
+
+        hub.write_text(json.dumps(settings))
+        eventually(lambda: cluster.is_ready("south") and cluster.leader(), 120, "south to be back")
+        assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
