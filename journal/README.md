@@ -344,7 +344,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0604](0604-approving-text-and-dates.md) | Approving scripts on text and dates |
 | [0609](0609-skip-holds-without-a-list-of-columns.md) | `skip` holds without a list of columns (S9) |
 | [0610](0610-token-changes-are-kept.md) | `token` keeps every change, and the file's owner (S10) |
+| [0611](0611-a-removed-site-that-served-on.md) | A removed site that served on (S11) |
 | [0621](0621-pandas-without-numexpr.md) | The tests do not depend on whether numexpr is installed |
+| [0622](0622-nodes-that-were-called-sound.md) | Nodes that served nothing, and were called sound (P2) |
 | [0623](0623-a-submission-waits-for-its-planning.md) | A submission waits for its planning |
 | [0624](0624-failures-that-wait-for-a-use.md) | Failures that wait for a use |
 | [0625](0625-limits-of-the-decoder.md) | P5: an unlisted limit of 32 datasets gave INTERNAL |
