@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -121,6 +122,13 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
         return Double.compare(value.values()[cell] + 0.0, other.value.values()[otherCell] + 0.0) == 0
                 && name(cell) != CellNames.NONE
                 && name(cell) == other.name(otherCell);
+    }
+
+    /** Itself, if it has no kinks or one without a bound. */
+    public RangedMatrix withoutBoundedKinks() {
+        boolean kept = kink.arePoints()
+                || IntStream.range(0, size()).anyMatch(cell -> kink.get(cell).isUnbounded());
+        return kept ? this : new RangedMatrix(value, full, Ends.at(value), names);
     }
 
     public RangedMatrix withNames(double[] given) {

@@ -6,9 +6,11 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -139,6 +141,9 @@ public final class RangeTracker {
                 .filter(_ -> ruled == null)
                 .findFirst()
                 .orElseGet(() -> (ruled == null ? RangeRule.MOVES : ruled.rule()).of(new Rerun(node, inputs, result)));
+        if (track.restsOnLoop && ruled != null && onlyShrinksWithItsOperands(ruled.operator(), inputs)) {
+            ranges = ranges.withoutBoundedKinks();
+        }
         if (ranges.isExact()) {
             track.origin = 0;
             track.restsOnLoop = false;
@@ -165,6 +170,18 @@ public final class RangeTracker {
         if (observer.relatesErrors()) {
             relate(node, ruled == null ? RangeRule.MONOTONE : ruled.rule(), result);
         }
+    }
+
+    /**
+     * A loop that runs on past convergence takes the norm of a residual that is only rounding. That residual is cut back when
+     * the turn ends, so its norm must not keep a kink, or the next turn would find a pole in their quotient.
+     */
+    private static boolean onlyShrinksWithItsOperands(Object operator, RangedMatrix[] inputs) {
+        boolean squares = operator == BinaryOp.POWER
+                && inputs[1].isExact()
+                && inputs[1].value().equals(Matrix.scalar(2));
+        return (squares || operator == BinaryOp.MULTIPLY || operator == UnaryOp.SQRT)
+                && Arrays.stream(inputs).allMatch(input -> input.kink().arePoints());
     }
 
     /** The parts of a decomposition keep their ranges, since it is not made again. */
