@@ -73,12 +73,18 @@ public final class CellNames {
     }
 
     private static double ofSum(double left, Range x, double right, Range y) {
-        if (is(x, 0) || is(y, 0)) {
-            return is(x, 0) ? right : left;
+        if (vanishesBeside(x, y) || vanishesBeside(y, x)) {
+            return vanishesBeside(x, y) ? right : left;
         }
         double first = Math.abs(left) < Math.abs(right) ? left : right;
         double second = Math.abs(left) < Math.abs(right) ? right : left;
         return Math.signum(first) * mixed(BinaryOp.ADD.ordinal(), Math.abs(first), Math.signum(first) * second);
+    }
+
+    /** Whether adding the term leaves the other as it is. Below a power of two, places are half as large. */
+    private static boolean vanishesBeside(Range term, Range other) {
+        double least = Math.min(Math.abs(other.low()), Math.abs(other.high()));
+        return is(term, 0) || (other.isSurelyTrue() && term.size() < Math.ulp(least) / 4);
     }
 
     private static double ofProduct(double left, double right) {

@@ -20,7 +20,7 @@ public final class CellRanges {
             Range x = input.full().get(cell);
             double value = result.values()[cell];
             Range full = x.isOpen() ? CellRules.of(function, x) : Range.of(value);
-            if (function.isTranscendental() && (x.isOpen() || !isShort(value))) {
+            if (function.isTranscendental() && (full.isOpen() || !isShort(value))) {
                 full = ofLibrary(function, x, full);
             }
             if (full.isOpen()) {
@@ -90,7 +90,7 @@ public final class CellRanges {
                         : same && function == BinaryOp.MULTIPLY
                                 ? CellRules.of(BinaryOp.POWER, x, Range.of(2))
                                 : CellRules.of(function, x, y);
-                if (function == BinaryOp.POWER && powerRounds(x, y, value)) {
+                if (function == BinaryOp.POWER && powerRounds(x, y, value) && (full.isOpen() || !isShort(value))) {
                     full = full.widened(LIBRARY);
                 }
                 if (full.isOpen()) {
