@@ -56,11 +56,20 @@ final class Comparisons {
 
     private final Map<Rounding.Test, List<Turn>> turns = new HashMap<>();
     private int noted;
+    private int skipped;
 
     void note(Rounding.Test test, double left, double right) {
         if (noted < MOST_NOTED) {
             noted++;
             turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(left, right));
+        }
+    }
+
+    /** Keeps the place of a turn that tells nothing, so that the runs' later turns stay in step. */
+    void skip(Rounding.Test test) {
+        if (skipped < MOST_NOTED) {
+            skipped++;
+            turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(Double.NaN, Double.NaN));
         }
     }
 

@@ -49,7 +49,7 @@ final class RangeVerification {
     private final AggregateHistory history = new AggregateHistory();
     private PlannedRun own;
 
-    /** Of the last replay that got to the end. */
+    /** Of the last replay, as far as it got. */
     private List<Fork> forks = List.of();
 
     /** Leaves every value as it is. */
@@ -66,9 +66,13 @@ final class RangeVerification {
     }
 
     /** What came of a replay and its checks. */
-    private record Outcome(Optional<LarkspurException> refusal, boolean ended, boolean hadWholeSums) {
+    private record Outcome(Optional<LarkspurException> refusal, List<Fork> forks, boolean ended, boolean hadWholeSums) {
+        boolean isInDoubt() {
+            return refusal.isPresent() || !forks.isEmpty();
+        }
+
         Outcome after(Outcome narrower) {
-            return narrower.ended ? narrower : this;
+            return narrower.ended && (refusal.isPresent() || narrower.refusal.isEmpty()) ? narrower : this;
         }
     }
 
@@ -106,19 +110,20 @@ final class RangeVerification {
         return new BothArms.Path(reviewed, forks, own.reordered());
     }
 
-    /** A refusal stands unless a replay with narrower ranges gets to the end without one. */
+    /** A refusal or a fork stands unless a replay with narrower ranges gets to the end without one. */
     private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
         Set<Lineage> refuted = new HashSet<>();
         Outcome outcome = tried(tolerance, Assumptions.FIRST, refuted);
-        if (outcome.refusal().isEmpty()) {
+        if (!outcome.isInDoubt()) {
             return Optional.empty();
         }
         Predicate<Lineage> isExact = outcome.hadWholeSums() ? exactWholeSums(tolerance) : _ -> false;
         outcome = outcome.after(tried(tolerance, new Assumptions(isExact, true, Set.copyOf(refuted), false), refuted));
-        if (outcome.refusal().isPresent() && !refuted.isEmpty()) {
+        if (outcome.isInDoubt() && !refuted.isEmpty()) {
             outcome =
                     outcome.after(tried(tolerance, new Assumptions(isExact, true, Set.copyOf(refuted), true), refuted));
         }
+        forks = outcome.forks();
         return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
     }
 
@@ -127,7 +132,7 @@ final class RangeVerification {
         MeasuredRanges hopeful = measured(tolerance, assumptions, _ -> Finding.CONFIRMED);
         try {
             if (replay(hopeful).isEmpty()) {
-                return new Outcome(Optional.empty(), false, false);
+                return new Outcome(Optional.empty(), forks, false, false);
             }
             List<WantedCheck> wanted = hopeful.wanted();
             Map<Lineage, Reply> replies = ask(wanted);
@@ -137,10 +142,14 @@ final class RangeVerification {
             boolean ended = wanted.stream()
                             .allMatch(one -> findings.apply(one.check().lineage()) == Finding.CONFIRMED)
                     || replay(measured(tolerance, assumptions, findings)).isPresent();
-            return new Outcome(Optional.empty(), ended, false);
+            return new Outcome(
+                    Optional.empty(), forks, ended, !hopeful.wholeSums().isEmpty());
         } catch (LarkspurException failure) {
             return new Outcome(
-                    Optional.of(ifRounding(failure)), true, !hopeful.wholeSums().isEmpty());
+                    Optional.of(ifRounding(failure)),
+                    List.of(),
+                    true,
+                    !hopeful.wholeSums().isEmpty());
         }
     }
 
@@ -217,7 +226,6 @@ final class RangeVerification {
             while (true) {
                 switch (execution.advance()) {
                     case Progress.Finished finished -> {
-                        forks = execution.forks();
                         return Optional.of(finished);
                     }
                     case Progress.Waiting(List<Demand> demands) -> {
@@ -232,6 +240,8 @@ final class RangeVerification {
                 throw failure;
             }
             return Optional.empty();
+        } finally {
+            forks = execution.forks();
         }
     }
 

@@ -25,6 +25,6 @@ public interface Execution {
     /** Makes it take these arms, whatever their conditions say. */
     void follow(Map<Fork.Visit, Boolean> arms);
 
-    /** Once a run that carries ranges has ended: the other branches whose conditions they left open, in order. */
+    /** In a run that carries ranges: the other branches so far whose conditions they left open, in order. */
     List<Fork> forks();
 }

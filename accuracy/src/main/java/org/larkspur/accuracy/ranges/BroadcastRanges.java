@@ -33,6 +33,9 @@ final class BroadcastRanges {
     /** A recipe may cut a few cells from a row of them, which makes a new array. Those are found by their values. */
     private final Map<Double, SingleCell> singleCells = new HashMap<>();
 
+    private long unnamed;
+
+    /** It has no name if two values of its row had these bits. */
     private record SingleCell(List<Double> ends, double name) {}
 
     private record Key(Lineage node, Step step) {}
@@ -56,16 +59,21 @@ final class BroadcastRanges {
         if (singleCells.size() > MOST_SINGLE_CELLS) {
             singleCells.clear();
         }
+        Map<Double, Double> unique = new HashMap<>();
         for (int cell = 0; value.rows() == 1 && value.cols() > 1 && cell < value.size(); cell++) {
             int col = cell;
             if (value.full().get(cell).isOpen()) {
+                double name = unique.merge(
+                        value.value().values()[cell],
+                        names[cell],
+                        (one, other) -> one.equals(other) ? one : CellNames.NONE);
                 singleCells.put(
                         value.value().values()[cell],
                         new SingleCell(
                                 IntStream.range(0, Math.min(ends.rows(), 4))
                                         .mapToObj(row -> ends.get(row, col))
                                         .toList(),
-                                names[cell]));
+                                name));
             }
         }
     }
@@ -126,6 +134,9 @@ final class BroadcastRanges {
                 ? EXACT
                 : ranged(
                         Cellwise.tabulate(rows, values.length, end),
-                        known.stream().mapToDouble(SingleCell::name).toArray());
+                        known.stream()
+                                .mapToDouble(
+                                        cell -> cell.name == CellNames.NONE ? CellNames.of(0, ++unnamed) : cell.name)
+                                .toArray());
     }
 }

@@ -19,13 +19,6 @@ class KnownWrongAnswersTest {
             new MemoryConsortium().atLenders("X", table(8, (_, _) -> random.nextGaussian()));
     private final Scripts scripts = new Scripts(consortium, "X = read('X')\n");
 
-    /** Another engine may have 0 / 0. */
-    @Test
-    @KnownIssue("R7: a quotient of rounding by itself is 1 in every run")
-    void whatIsOnlyRoundingIsNotDividedByItself() {
-        assertRefusedForEveryConstant("p = fee + abs(X[, 1]); d = mean(p / mean(p)) - 1; B = d / d");
-    }
-
     @Test
     @KnownIssue("R9: HoistGram drops a missing cell that is multiplied by a column of zeros")
     void zeroTimesAMissingCellIsMissing() throws InterruptedException {
@@ -75,14 +68,6 @@ class KnownWrongAnswersTest {
                 .atPartner("filed", table(2, (row, col) -> col == 0 ? owed.get(row, 0) * 1.3 / 1.3 : row % 7));
 
         assertRightOrRefused("B = sum(max(read('filed') %*% matrix('1 0', 2, 1), 0) - read('owed'))");
-    }
-
-    private void assertRefusedForEveryConstant(String script) {
-        for (int cents = 101; cents < 3000; cents += 73) {
-            double fee = cents / 100.0;
-            consortium.atLenders("fee" + cents, table(1, (_, _) -> fee));
-            scripts.assertFails("fee = read('fee%d'); %s".formatted(cents, script), ErrorCode.NUMERICALLY_UNSTABLE);
-        }
     }
 
     private void assertRightOrRefused(String script) throws InterruptedException {

@@ -116,6 +116,20 @@ class LuckyAgreementTest {
                 .isZero();
     }
 
+    /** The lone perturbed run's mean may be just as far below the constant as the script's is above it. */
+    @Test
+    void aSquareDoesNotHideAnErrorThatOnlyChangesItsSign() {
+        for (int cents = 101; cents < 3000; cents += 41) {
+            double fee = cents / 100.0 + 1e-3 / 7;
+            Scripts scripts = on(0);
+            scripts.consortium().atLenders("fee", table(1, (_, _) -> fee));
+            scripts.assertFails(
+                    MANY_PASSES + "fee = read('fee'); m = mean(fee) * (1 + %d * 2 ^ (-52))\n".formatted(1 + cents % 3)
+                            + "B = sum(b) + mean(x + (fee - m) ^ 2 * 1e26)",
+                    ErrorCode.NUMERICALLY_UNSTABLE);
+        }
+    }
+
     @Test
     void theSmallEigenvaluesOfABadlyScaledMatrixAreRefused() {
         assertThat(returned(

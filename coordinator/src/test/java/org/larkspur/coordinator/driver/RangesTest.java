@@ -59,6 +59,35 @@ class RangesTest {
         }
     }
 
+    /** Another engine may have 0 / 0. */
+    @Test
+    void whatIsOnlyRoundingIsNotDividedByItself() {
+        Random random = new Random(7);
+        MemoryConsortium consortium = new MemoryConsortium().atLenders("X", table(8, (_, _) -> random.nextGaussian()));
+        Scripts scripts = new Scripts(consortium, "X = read('X')\n");
+        for (int cents = 101; cents < 3000; cents += 73) {
+            double fee = cents / 100.0;
+            consortium.atLenders("fee" + cents, table(1, (_, _) -> fee));
+            scripts.assertFails(
+                    "fee = read('fee%d'); p = fee + abs(X[, 1]); d = mean(p / mean(p)) - 1; B = d / d".formatted(cents),
+                    ErrorCode.NUMERICALLY_UNSTABLE);
+        }
+    }
+
+    /** The residual is then only rounding, but it is not zero in all its cells at once. */
+    @Test
+    void conjugateGradientMayRunPastConvergence() throws InterruptedException {
+        for (int seed = 0; seed < TABLES; seed++) {
+            on(seed).assertRight("""
+                    G = t(X) %*% X; r = t(X) %*% p; B = 0 * r; way = r; norm = sum(r ^ 2)
+                    for (i in 1:8) {
+                      q = G %*% way; step = norm / sum(way * q); B = B + step * way; r = r - step * q
+                      old = norm; norm = sum(r ^ 2); way = r + norm / old * way
+                    }
+                    """);
+        }
+    }
+
     /** Perturbed runs disturb a whole sum whose terms might have had fractions. The sites can tell that they had none. */
     @ParameterizedTest
     @ValueSource(strings = {"v = x * mean(p); B = sd(ifelse(v, 1, v))", "B = cov(x, (p * 0.1) ^ 0)"})

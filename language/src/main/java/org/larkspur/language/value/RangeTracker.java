@@ -291,7 +291,8 @@ public final class RangeTracker {
     public Optional<BooleanSupplier> leavesOpen(Central condition) {
         Lazy<Matrix> node = condition.cells();
         Track here = newTrack();
-        BooleanSupplier isOpen = () -> node.track != null
+        BooleanSupplier isOpen = () -> node.isKnown()
+                && node.track != null
                 && !node.track.isCarriedTo(here)
                 && rangesOf(node, here).full().get(0).holds(0);
         return node.isKnown() && !isOpen.getAsBoolean() ? Optional.empty() : Optional.of(isOpen);

@@ -41,8 +41,9 @@ class WorkCodecTest {
         Fragment sum = plain.fragments().getFirst();
         List<RangeCheck.Step> steps = List.of(
                 new RangeCheck.Step(List.of(), RangeCheck.Step.EXACT),
-                new RangeCheck.Step(List.of(), Matrix.column(0.9, 1.1)),
-                new RangeCheck.Step(List.of(0, 1), RangeCheck.Step.EXACT));
+                new RangeCheck.Step(List.of(), Matrix.column(0.9, 1.1), Matrix.scalar(1.25), RangeCheck.Step.EXACT),
+                new RangeCheck.Step(
+                        List.of(0, 1), RangeCheck.Step.EXACT, RangeCheck.Step.EXACT, Matrix.filled(2, X.cols(), 1.75)));
         Work work = new Work(
                 plain.fragments(),
                 Set.of(),

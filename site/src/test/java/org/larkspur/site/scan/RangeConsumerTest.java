@@ -77,6 +77,28 @@ class RangeConsumerTest {
         assertThat(answer(BinaryOp.MAX, 2000, 0.3, Scope.KINK, 1)).isInstanceOf(Cells.class);
     }
 
+    /** The scaled amounts are rounded, and the threshold has the bits of row 2,000's. */
+    @Test
+    void theRowThatAnExtremeCameFromDoesNotTieWithIt() {
+        assertThat(againstExtreme(Step.EXACT)).isEqualTo(Refusal.ROUNDING_DECIDES);
+        assertThat(againstExtreme(Matrix.column(2000 * 0.3, 1.5))).isEqualTo(new Cells(Matrix.scalar(999)));
+        assertThat(againstExtreme(Matrix.column(Math.nextUp(2000 * 0.3), 1.5))).isEqualTo(Refusal.ROUNDING_DECIDES);
+        assertThat(againstExtreme(Matrix.column(2000 * 0.3, 1.25))).isEqualTo(Refusal.ROUNDING_DECIDES);
+    }
+
+    private Answer againstExtreme(Matrix extremes) {
+        List<Step> steps = List.of(
+                new Step(List.of(), Step.EXACT),
+                new Step(List.of(), Matrix.column(0.3 - 1e-15, 0.3 + 1e-15)),
+                new Step(List.of(0, 1), Step.EXACT, Step.EXACT, extremes),
+                new Step(List.of(), Matrix.column(600 - 1e-11, 600 + 1e-11), Matrix.scalar(1.5), Step.EXACT),
+                new Step(List.of(2, 3), Step.EXACT));
+        RowExpr above = zip(zip(amounts, BinaryOp.MULTIPLY, 0.3), BinaryOp.GREATER, 2000 * 0.3);
+        return lender.ask(new RangeCheck(
+                        new Fragment.Sums(EVERYONE, above), Scope.KINK, steps, List.of(4), Matrix.scalar(0)))
+                .answer();
+    }
+
     private Answer answer(BinaryOp function, double value, double radius, Scope scope, double allowance) {
         List<Step> steps = List.of(
                 new Step(List.of(), Step.EXACT),
