@@ -49,14 +49,16 @@ final class RowProbe {
     private final Set<Long> discontinuitiesOfPerturbedRun = new HashSet<>(Set.of(0L));
     private final Set<CallSite> probedOnce = new HashSet<>();
     private final List<Probe> open = new ArrayList<>();
-    private final EvenUses evenUses = new EvenUses();
-    private final Set<CallSite> squaresProbed = new HashSet<>();
     private final boolean besideLoneRun;
     private boolean movesAllWeights;
     private boolean gaveUp;
 
     private record Probe(Question own, Question amplified, double limit) {}
 
+    /**
+     * @param besideLoneRun then broadcast values are moved too. A lone run may leave a mean as it was, or put it just as far
+     *     below a constant column as the script's is above it, which a square hides. A mirrored pair cannot both do that.
+     */
     RowProbe(boolean besideLoneRun) {
         this.besideLoneRun = besideLoneRun;
     }
@@ -74,14 +76,11 @@ final class RowProbe {
             Exposure exposure = Exposure.of(question.fragment(), exposures);
             if (exposure.jumpsAfterInexact() || !discontinuitiesOfPerturbedRun.contains(exposure.discontinuities())) {
                 probeBothSides(question, exposure, perturbed);
-            } else if (exposure.inexact()
+            } else if ((exposure.inexact() || (besideLoneRun && exposure.fractional()))
                     && exposure.isShort()
                     && !isLargeTable(question.fragment())
                     && probedOnce.add(question.origin())) {
-                add(question, AMPLIFIED, List.of(), MOVED_BY_CANCELLATION);
-            }
-            if (besideLoneRun && exposure.isShort() && !isLargeTable(question.fragment())) {
-                probeSquares(question, perturbed);
+                add(question, AMPLIFIED, besideLoneRun ? guessedFrom(question) : List.of(), MOVED_BY_CANCELLATION);
             }
         }
         return open.stream().map(Probe::amplified).toList();
@@ -93,21 +92,6 @@ final class RowProbe {
                 || open.stream()
                         .anyMatch(probe ->
                                 hasMoved(replies.apply(probe.own), replies.apply(probe.amplified), probe.limit));
-    }
-
-    /** Once for each place in the script, as soon as the perturbed run broadcasts other values there. */
-    private void probeSquares(Question question, List<Question> perturbed) {
-        if (squaresProbed.contains(question.origin()) || !evenUses.areIn(question.fragment())) {
-            return;
-        }
-        List<Question> theirs = perturbed.stream()
-                .filter(other -> other.origin().equals(question.origin()))
-                .toList();
-        if (theirs.stream().noneMatch(other -> other.lineage().equals(question.lineage()))) {
-            squaresProbed.add(question.origin());
-            List<Matrix> moved = theirs.isEmpty() ? guessedFrom(question) : broadcastsOf(theirs);
-            open.add(new Probe(question, amplified(question, AMPLIFIED, moved), MOVED_BY_CANCELLATION));
-        }
     }
 
     /** A probe keeps nothing at the sites, so it cannot follow a carried vector far. */

@@ -28,7 +28,7 @@ class SameValuesTest {
                 "v = s - mean(s); B = (max(abs(v)) == max(v)) + 2 * (max(abs(v)) == -min(v))",
                 "G = t(X) %*% X; B = 1 + (G != t(G)) + (t(G) %*% G == t(t(G) %*% G))",
                 "B = 1 + (diag(matrix(1, 5, 1)) %*% s == s) + (ifelse(s > mean(s), s, 0) == s)",
-                "v = log(code + 1); z = (v - min(v)) / (max(v) - min(v)); B = mean(sqrt(z)) + mean(z == 1)",
+                "v = log(code + 1); B = mean(sqrt(v - min(v))) + mean(v == max(v))",
                 "V = log(cbind(code + 1, 8 - code)); N = V / colMaxs(V); B = mean(N[, 2] == 1) + sum(V == max(V))",
                 "v = H %*% s; B = mean(v >= median(s)) + mean(v == max(s))",
                 "top = mean(x) + sd(x); B = mean(min(x, top) == top)",
