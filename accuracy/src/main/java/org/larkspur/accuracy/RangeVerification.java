@@ -66,7 +66,12 @@ final class RangeVerification {
     }
 
     /** What came of a replay and its checks. */
-    private record Outcome(Optional<LarkspurException> refusal, boolean ended, boolean hadWholeSums) {
+    private record Outcome(
+            Optional<LarkspurException> refusal,
+            boolean ended,
+            boolean hadWholeSums,
+            Set<Lineage> confirmed,
+            Set<Lineage> refuted) {
         Outcome after(Outcome narrower) {
             return narrower.ended ? narrower : this;
         }
@@ -108,53 +113,55 @@ final class RangeVerification {
 
     /** A refusal stands unless a replay with narrower ranges gets to the end without one. */
     private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
-        Set<Lineage> refuted = new HashSet<>();
-        Outcome outcome = tried(tolerance, Assumptions.FIRST, refuted);
+        Outcome outcome = tried(tolerance, Assumptions.FIRST);
         if (outcome.refusal().isEmpty()) {
             return Optional.empty();
         }
         Predicate<Lineage> isExact = outcome.hadWholeSums() ? exactWholeSums(tolerance) : _ -> false;
-        outcome = outcome.after(tried(tolerance, new Assumptions(isExact, true, Set.copyOf(refuted), false), refuted));
-        if (outcome.refusal().isPresent() && !refuted.isEmpty()) {
-            outcome =
-                    outcome.after(tried(tolerance, new Assumptions(isExact, true, Set.copyOf(refuted), true), refuted));
+        outcome = outcome.after(
+                tried(tolerance, new Assumptions(isExact, true, outcome.confirmed(), outcome.refuted(), false)));
+        if (outcome.refusal().isPresent() && !outcome.refuted().isEmpty()) {
+            outcome = outcome.after(
+                    tried(tolerance, new Assumptions(isExact, true, outcome.confirmed(), outcome.refuted(), true)));
         }
         return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
     }
 
-    /** @param refuted becomes the aggregates whose checks the sites refuse */
-    private Outcome tried(double tolerance, Assumptions assumptions, Set<Lineage> refuted) throws InterruptedException {
+    private Outcome tried(double tolerance, Assumptions assumptions) throws InterruptedException {
         MeasuredRanges hopeful = measured(tolerance, assumptions, _ -> Finding.CONFIRMED);
+        Set<Lineage> confirmed = new HashSet<>(assumptions.confirmed());
+        Set<Lineage> refuted = Set.of();
         try {
-            if (replay(hopeful).isEmpty()) {
-                return new Outcome(Optional.empty(), false, false);
-            }
-            List<WantedCheck> wanted = hopeful.wanted();
+            boolean ended = replay(hopeful).isPresent();
+            List<WantedCheck> wanted = ended ? hopeful.wanted() : List.of();
             Map<Lineage, Reply> replies = ask(wanted);
-            Function<Lineage, Finding> findings = check -> findingOf(replies.get(check));
-            refuted.clear();
-            refuted.addAll(refutedOf(wanted, replies));
-            boolean ended = wanted.stream()
-                            .allMatch(one -> findings.apply(one.check().lineage()) == Finding.CONFIRMED)
-                    || replay(measured(tolerance, assumptions, findings)).isPresent();
-            return new Outcome(Optional.empty(), ended, false);
+            refuted = withFinding(Finding.REFUTED, wanted, replies);
+            Set<Lineage> unknown = withFinding(Finding.UNKNOWN, wanted, replies);
+            confirmed.addAll(withFinding(Finding.CONFIRMED, wanted, replies));
+            confirmed.removeAll(refuted);
+            confirmed.removeAll(unknown);
+            if (!refuted.isEmpty() || !unknown.isEmpty()) {
+                ended = replay(measured(tolerance, assumptions, check -> findingOf(replies.get(check))))
+                        .isPresent();
+            }
+            return new Outcome(Optional.empty(), ended, false, confirmed, refuted);
         } catch (LarkspurException failure) {
             return new Outcome(
-                    Optional.of(ifRounding(failure)), true, !hopeful.wholeSums().isEmpty());
+                    Optional.of(ifRounding(failure)), true, !hopeful.wholeSums().isEmpty(), confirmed, refuted);
         }
     }
 
     /** Asks the sites of all sums that came out whole. One that they cannot be asked of is taken for exact. */
     private Predicate<Lineage> exactWholeSums(double tolerance) throws InterruptedException {
-        MeasuredRanges trusting =
-                measured(tolerance, new Assumptions(_ -> true, true, Set.of(), false), _ -> Finding.CONFIRMED);
+        MeasuredRanges trusting = measured(
+                tolerance, new Assumptions(_ -> true, true, Set.of(), Set.of(), false), _ -> Finding.CONFIRMED);
         try {
             Optional<Progress.Finished> _ = replay(trusting);
         } catch (LarkspurException failure) {
             LarkspurException _ = ifRounding(failure);
             return _ -> false;
         }
-        Set<Lineage> inexact = refutedOf(trusting.wholeSums(), ask(trusting.wholeSums()));
+        Set<Lineage> inexact = withFinding(Finding.REFUTED, trusting.wholeSums(), ask(trusting.wholeSums()));
         return sum -> !inexact.contains(sum);
     }
 
@@ -162,10 +169,11 @@ final class RangeVerification {
         return new MeasuredRanges(history, tolerance, assumptions, own::sumsOfParts, findings);
     }
 
-    private static Set<Lineage> refutedOf(List<WantedCheck> wanted, Map<Lineage, Reply> replies) {
+    /** The aggregates of those checks. */
+    private static Set<Lineage> withFinding(Finding finding, List<WantedCheck> wanted, Map<Lineage, Reply> replies) {
         return wanted.stream()
                 .map(WantedCheck::check)
-                .filter(check -> findingOf(replies.get(check.lineage())) == Finding.REFUTED)
+                .filter(check -> findingOf(replies.get(check.lineage())) == finding)
                 .map(check -> check.fragment().lineage())
                 .collect(Collectors.toSet());
     }

@@ -9,10 +9,15 @@ import org.larkspur.algebra.Lineage;
  *
  * @param isExact whether a sum that came out whole is taken for exact, by its lineage
  * @param relatesErrors whether samples of the errors go with the ranges
+ * @param confirmed the aggregates whose checks the sites have confirmed in an earlier replay
  * @param refuted the aggregates whose checks the sites have refused in an earlier replay
  * @param allowsSmallKinks whether those are allowed a small kink, which goes on with them
  */
 public record Assumptions(
-        Predicate<Lineage> isExact, boolean relatesErrors, Set<Lineage> refuted, boolean allowsSmallKinks) {
-    public static final Assumptions FIRST = new Assumptions(_ -> false, false, Set.of(), false);
+        Predicate<Lineage> isExact,
+        boolean relatesErrors,
+        Set<Lineage> confirmed,
+        Set<Lineage> refuted,
+        boolean allowsSmallKinks) {
+    public static final Assumptions FIRST = new Assumptions(_ -> false, false, Set.of(), Set.of(), false);
 }

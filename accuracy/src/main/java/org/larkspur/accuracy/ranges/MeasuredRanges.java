@@ -166,6 +166,11 @@ public final class MeasuredRanges implements RangeObserver {
         if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && place.restsOnLoop())) {
             return true;
         }
+        // The ranges have only narrowed since, unless they have been given a kink.
+        if (assumptions.confirmed().contains(check.fragment().lineage())
+                && check.steps().stream().noneMatch(RangeCheck.Step::hasKink)) {
+            return true;
+        }
         boolean trusted = true;
         for (Fragment part : parts.apply(check.fragment())) {
             trusted &= broadcasts

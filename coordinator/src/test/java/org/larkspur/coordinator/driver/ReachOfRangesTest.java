@@ -36,6 +36,9 @@ class ReachOfRangesTest {
                 "B = 0; for (i in 1:9) B = B + mean(p * (d + (i - 9) * p / p != tie))",
                 "B = 0; for (i in 1:140) B = B + mean(p * (d + (i - 140) * p / p != tie))",
                 "k = 1; for (i in 1:5) k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 3e-16)",
+                "e = 1; for (i in 1:4) e = e - (d + 1) / 4; B = 2 + (e == tie)",
+                "B = nrow(seq(0, 0.75 - abs(d - tie), 0.25))",
+                "B = 2 + sum(seq(1 + d, 3.5) == 1 + tie)",
                 "B = t(p * (d * p / p != tie)) %*% Z",
                 "B = t(p) %*% (Z * (d * Z / Z != tie))",
                 "B = colSums(d * cbind(p, Z) / cbind(p, Z) != tie)"
@@ -48,6 +51,7 @@ class ReachOfRangesTest {
     @ValueSource(
             strings = {
                 "B = 0; for (i in 1:9) { if (mean(p) > i / 4) B = B + mean(p > i * mean(p)) }",
+                "s = sd(x); B = seq(-s, s, s / 2) + sum(seq(0, mean(p), 0.25))",
                 "B = t(max(x - mean(x), 0)) %*% (Z > colMeans(Z))",
                 "B = colSums(abs(cbind(x, Z) - colMeans(cbind(x, Z))))",
                 "B = 2 + (sum(quarter) == nrow(X) / 4) + mean(quarter > mean(quarter))"

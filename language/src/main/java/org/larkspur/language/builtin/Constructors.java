@@ -14,6 +14,7 @@ import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Filled;
 import org.larkspur.language.value.Positions;
+import org.larkspur.language.value.RangeRule;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
@@ -129,7 +130,15 @@ final class Constructors {
         if (length == 0) {
             throw wrongWay();
         }
-        return call.tabulate(length, 1, (row, _) -> from + row * step);
+        if (call.graph().ranges().isEmpty()) {
+            return call.tabulate(length, 1, (row, _) -> from + row * step);
+        }
+        // The cells are to have the ranges of the start and the step.
+        Central first = call.scalar("from");
+        Central stride = LoopRanges.stepOf(call, step);
+        Supplier<Matrix> recipe =
+                () -> Cellwise.tabulate((int) length, 1, (row, _) -> first.number() + row * stride.number());
+        return call.graph().matrix("seq", length, 1, RangeRule.MONOTONE.beside("seq", recipe), first, stride);
     }
 
     private static LarkspurException wrongWay() {

@@ -21,7 +21,7 @@ import org.larkspur.language.RangeObserver;
 
 /**
  * Carries ranges along one run's graph. A range would grow without bound in a loop, so a value that rests on an earlier turn
- * is cut back when it leaves its own. The growth of errors in such values, and the branches that they decide inside the loop,
+ * is cut back when a later one uses it. The growth of errors in such values, and the branches that they decide inside the loop,
  * are left to the perturbed runs.
  */
 public final class RangeTracker {
@@ -74,7 +74,7 @@ public final class RangeTracker {
         }
 
         private RangedMatrix seenBy(Track user) {
-            if (!restsOnLoop || turn == user.turn) {
+            if (!restsOnLoop || turn == user.turn || !isCarriedTo(user)) {
                 return ranges;
             }
             cut = cut == null ? cut(ranges) : cut;
