@@ -68,7 +68,8 @@ final class RangeVerification {
     /** What came of a replay and its checks. */
     private record Outcome(
             Optional<LarkspurException> refusal,
-            List<Fork> forks, boolean ended,
+            List<Fork> forks,
+            boolean ended,
             boolean hadWholeSums,
             Set<Lineage> confirmed,
             Set<Lineage> refuted) {
@@ -149,10 +150,16 @@ final class RangeVerification {
                 ended = replay(measured(tolerance, assumptions, check -> findingOf(replies.get(check))))
                         .isPresent();
             }
-            return new Outcome(Optional.empty(), forks, ended, !hopeful.wholeSums().isEmpty(), confirmed, refuted);
+            return new Outcome(
+                    Optional.empty(), forks, ended, !hopeful.wholeSums().isEmpty(), confirmed, refuted);
         } catch (LarkspurException failure) {
             return new Outcome(
-                    Optional.of(ifRounding(failure)), List.of(), true, !hopeful.wholeSums().isEmpty(), confirmed, refuted);
+                    Optional.of(ifRounding(failure)),
+                    List.of(),
+                    true,
+                    !hopeful.wholeSums().isEmpty(),
+                    confirmed,
+                    refuted);
         }
     }
 
