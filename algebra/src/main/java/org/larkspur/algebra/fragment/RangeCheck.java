@@ -128,13 +128,30 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
     public boolean[] rounded() {
         List<RowExpr> nodes = nodes();
         boolean[] rounded = new boolean[steps.size()];
+        boolean[] zero = new boolean[steps.size()];
         for (int at = 0; at < rounded.length; at++) {
             Step step = steps.get(at);
-            rounded[at] = step.isRanged()
-                    || rounds(nodes.get(at))
-                    || step.inputs.stream().anyMatch(input -> rounded[input]);
+            boolean inherits = step.isRanged() || step.inputs.stream().anyMatch(input -> rounded[input]);
+            long zeros = step.inputs.stream().filter(input -> zero[input]).count();
+            RowOp op = nodes.get(at).op();
+            zero[at] = !inherits && isZero(op, zeros);
+            boolean exactAtZero = zeros == 1 && op instanceof RowOp.Unary unary && unary.function() != UnaryOp.ACOS;
+            rounded[at] = inherits || (rounds(nodes.get(at)) && !zero[at] && !exactAtZero);
         }
         return rounded;
+    }
+
+    /** As the scores are in a fit's first turn. A row that is not finite gives NaN, which is as exact. */
+    private static boolean isZero(RowOp op, long zeroInputs) {
+        return switch (op) {
+            case RowOp.Constant(Matrix row) -> Arrays.stream(row.values()).allMatch(cell -> cell == 0);
+            case RowOp.Product(Matrix factor) ->
+                zeroInputs == 1 || Arrays.stream(factor.values()).allMatch(cell -> cell == 0);
+            case RowOp.Unary(UnaryOp function) -> function == UnaryOp.NEGATE && zeroInputs == 1;
+            case RowOp.Binary(BinaryOp function) ->
+                function == BinaryOp.MULTIPLY ? zeroInputs > 0 : function.adds() && zeroInputs == 2;
+            default -> false;
+        };
     }
 
     private static boolean rounds(RowExpr node) {
