@@ -23,6 +23,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -162,6 +163,16 @@ final class InProcessSite implements Cluster {
         Answer answer = start(sharded, "job", fragment).join();
         assertSame(answer, start(embedded, "job", fragment).join());
         return answer;
+    }
+
+    Answer agreed(RangeCheck check) {
+        Work work = new Work(List.of(check.fragment()), Set.of(), List.of(check));
+        List<Answer> answers = Stream.of(sharded, embedded)
+                .map(evaluator -> evaluator.evaluate(attempt("job"), ANALYST, store.current(), 50, work))
+                .map(verdicts -> verdicts.join().getFirst().answer())
+                .toList();
+        assertSame(answers.getFirst(), answers.getLast());
+        return answers.getFirst();
     }
 
     static void assertSame(Answer actual, Answer expected) {

@@ -25,6 +25,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -129,6 +130,24 @@ class SiteTotalTest {
                         new Fragment.Sums(ALL, hidden),
                         new Fragment.Moments(ALL, ordinary(), hidden, RowExpr.ONE))
                 .forEach(fragment -> assertThat(site.agreed(fragment)).isEqualTo(Refusal.NARROW_FILTER));
+    }
+
+    @Test
+    void aCheckOfRangesFindsOneTiedRowInAnyShard() {
+        for (int row : new int[] {100, Loans.ROWS - 100}) {
+            assertThat(site.agreed(countBefore(row))).isEqualTo(Refusal.ROUNDING_DECIDES);
+            assertThat(site.agreed(countBefore(row - 0.5))).isEqualTo(new Cells(Matrix.scalar(row)));
+        }
+    }
+
+    private static RangeCheck countBefore(double rounded) {
+        List<RangeCheck.Step> steps = List.of(
+                new RangeCheck.Step(List.of(), RangeCheck.Step.EXACT),
+                new RangeCheck.Step(List.of(0), RangeCheck.Step.EXACT),
+                new RangeCheck.Step(List.of(), Matrix.column(rounded - 1e-9, rounded + 1e-9)),
+                new RangeCheck.Step(List.of(1, 2), RangeCheck.Step.EXACT));
+        Fragment count = new Fragment.Sums(ALL, column(Loans.POSITION).zip(BinaryOp.LESS, RowExpr.constant(rounded)));
+        return new RangeCheck(count, RangeCheck.Scope.KINK, steps, List.of(3), Matrix.scalar(0));
     }
 
     @Test

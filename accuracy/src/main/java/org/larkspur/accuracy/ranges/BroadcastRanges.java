@@ -87,6 +87,18 @@ final class BroadcastRanges {
         return extremes.named(aggregate, ranges);
     }
 
+    /** Whether the cell is an extreme that is a clamp's exact bound, or that of an exact column beside rounded ones. */
+    boolean isExactExtreme(Fragment aggregate, int col, double value) {
+        if (!(aggregate instanceof Fragment.Extremes all) || all.resultCols() > KnownExtremes.MOST_COLUMNS) {
+            return false;
+        }
+        Fragment single = new Fragment.Extremes(all.cohort(), all.input().column(col), all.greatest());
+        return extremes.isBound(all.input(), col, value)
+                || checkOf(single, RangeCheck.Scope.KINK, Matrix.scalar(0))
+                        .map(check -> !check.rounded()[check.roots().getFirst()])
+                        .orElse(false);
+    }
+
     /** Empty if the recipe is too long, as one is that a loop carries on. */
     Optional<RangeCheck> checkOf(Fragment aggregate, RangeCheck.Scope scope, Matrix allowance) {
         int[] visits = {0};

@@ -23,8 +23,9 @@ import org.larkspur.kernels.ranges.RangedMatrix;
  * that came from, so the two get one name. That unlike rows tie there to the last bit is left to the amplified runs.
  */
 final class KnownExtremes {
+    static final int MOST_COLUMNS = 1 << 10;
+
     private static final int MOST_RECIPES = 1 << 12;
-    private static final int MOST_COLUMNS = 1 << 10;
     private static final int DEPTH = 4;
 
     private final Function<RowExpr, Step> broadcasts;
@@ -66,6 +67,16 @@ final class KnownExtremes {
             }
         }
         return ranges.withNames(names);
+    }
+
+    /** Whether the column's extreme is an exact value that its recipe picks, as the bound of a clamp is. */
+    boolean isBound(RowExpr input, int col, double value) {
+        List<Source> sources = new ArrayList<>();
+        addSources(new Source(input, col, 1), DEPTH, sources);
+        return sources.stream()
+                .anyMatch(source -> source.node.op() instanceof RowOp.Constant(Matrix row)
+                        && row.get(0, source.col) == source.sign * value
+                        && !broadcasts.apply(source.node).isRanged());
     }
 
     private static void addSources(Source source, int depth, List<Source> sources) {

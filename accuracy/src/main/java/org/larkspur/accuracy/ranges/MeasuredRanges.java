@@ -134,8 +134,9 @@ public final class MeasuredRanges implements RangeObserver {
             if (Double.isInfinite(radius) && !place.restsOnLoop()) {
                 ranges.both(cell, Range.ANYTHING);
             } else if (Double.isFinite(value)) {
-                boolean inexact = (rounds && value != Math.rint(value))
-                        || (doubts.isPresent() && doubts.get().values()[cell] == 0);
+                boolean inexact =
+                        (rounds && value != Math.rint(value) && !broadcasts.isExactExtreme(aggregate, cell, value))
+                                || (doubts.isPresent() && doubts.get().values()[cell] == 0);
                 radius = Math.max(radius, inexact ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
                 boolean neverNegative =
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);

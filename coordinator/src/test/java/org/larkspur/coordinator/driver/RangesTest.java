@@ -74,6 +74,12 @@ class RangesTest {
         }
     }
 
+    /** The last singular value is only rounding, but it is never negative. */
+    @Test
+    void aRankIsCountedWithAMargin() throws InterruptedException {
+        on(0).assertRight("[U, S, V] = svd(cbind(x, p, x + p)); B = sum(diag(S) > 1e-4 * max(S))");
+    }
+
     /** The residual is then only rounding, but it is not zero in all its cells at once. */
     @Test
     void conjugateGradientMayRunPastConvergence() throws InterruptedException {

@@ -30,6 +30,7 @@ class SameValuesTest {
                 "B = 1 + (diag(matrix(1, 5, 1)) %*% s == s) + (ifelse(s > mean(s), s, 0) == s)",
                 "v = log(code + 1); B = mean(sqrt(v - min(v))) + mean(v == max(v))",
                 "V = log(cbind(code + 1, 8 - code)); N = V / colMaxs(V); B = mean(N[, 2] == 1) + sum(V == max(V))",
+                "[N, lo, hi] = normalize(cbind(min(max(exp(x), 0.6), 1.3), code / 10)); B = colMeans(N >= 1) + colMeans(sqrt(N))",
                 "v = H %*% s; B = mean(v >= median(s)) + mean(v == max(s))",
                 "top = mean(x) + sd(x); B = mean(min(x, top) == top)",
                 "m = colMeans(X); K = X > 0; Z = X * K + m * (1 - K); B = colMeans(sign(Z - m)) + mean(Z[, 2] > as.scalar(m[1, 2]))",

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -33,7 +34,21 @@ public final class RangeRules {
 
     /** Of eigenvalues, or else of singular values. */
     public static RangeRule spectrum(boolean symmetric) {
-        return step -> SolverRanges.ofSpectrum(decomposed(step, symmetric), step.result());
+        return step -> {
+            RangedMatrix values = SolverRanges.ofSpectrum(decomposed(step, symmetric), step.result());
+            return symmetric ? values : neverNegative(values);
+        };
+    }
+
+    private static RangedMatrix neverNegative(RangedMatrix values) {
+        UnaryOperator<Range> clamped =
+                range -> range.isAnything() ? range : new Range(Math.max(0, range.low()), range.high());
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(values.value());
+        for (int cell = 0; cell < values.size(); cell++) {
+            ranges.full(cell, clamped.apply(values.full().get(cell)));
+            ranges.kink(cell, clamped.apply(values.kink().get(cell)));
+        }
+        return ranges.build();
     }
 
     /** Of the vectors that go with those values. */
