@@ -133,7 +133,15 @@ final class RangeVerification {
         return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
     }
 
+    /** If a kink that the sites have found reaches no output, its like in a later turn of the same loop still may. */
     private Outcome tried(double tolerance, Assumptions assumptions) throws InterruptedException {
+        Outcome outcome = triedOnce(tolerance, assumptions);
+        return outcome.isInDoubt() || assumptions.refuted().containsAll(outcome.refuted())
+                ? outcome
+                : triedOnce(tolerance, assumptions.after(outcome.confirmed(), outcome.refuted()));
+    }
+
+    private Outcome triedOnce(double tolerance, Assumptions assumptions) throws InterruptedException {
         MeasuredRanges hopeful = measured(tolerance, assumptions, _ -> Finding.CONFIRMED);
         Set<Lineage> confirmed = new HashSet<>(assumptions.confirmed());
         Set<Lineage> refuted = Set.of();

@@ -1,5 +1,6 @@
 package org.larkspur.accuracy.ranges;
 
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.larkspur.algebra.Lineage;
@@ -20,4 +21,11 @@ public record Assumptions(
         Set<Lineage> refuted,
         boolean allowsSmallKinks) {
     public static final Assumptions FIRST = new Assumptions(_ -> false, false, Set.of(), Set.of(), false);
+
+    /** The same, with what the sites have said since. */
+    public Assumptions after(Set<Lineage> nowConfirmed, Set<Lineage> nowRefuted) {
+        Set<Lineage> all = new HashSet<>(refuted);
+        all.addAll(nowRefuted);
+        return new Assumptions(isExact, relatesErrors, nowConfirmed, all, allowsSmallKinks);
+    }
 }

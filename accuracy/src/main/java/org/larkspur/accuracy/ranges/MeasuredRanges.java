@@ -30,16 +30,16 @@ import org.larkspur.language.RangeObserver;
  */
 public final class MeasuredRanges implements RangeObserver {
     private static final double PLACE = Math.ulp(1.0);
-    private static final double KEPT_AFTER_LOOPS = 0x1p-44;
     private static final int ALLOWED_PLACES = 8192;
     private static final double SMALL_KINK = 0x1p-32;
     private static final double KINK_OF_A_PART = 0x1p-36;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
-    private static final int TURNS_CHECKED_IF_CARRIED = 4;
-
     /** Loops may take half of each, so that they leave room for what follows them. */
     private static final int MOST_CHECKS = 1024;
+
+    /** A loop that takes a column at a time has a new aggregate in each turn, and its curves are checked in only so many. */
+    private static final int FEW_CHECKS = 16;
 
     private static final long MOST_CELLS_OF_CHECKS = 1 << 21;
 
@@ -62,7 +62,7 @@ public final class MeasuredRanges implements RangeObserver {
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
     private final Map<Lineage, WantedCheck> wholeSums = new LinkedHashMap<>();
-    private final Map<AggregateHistory.Kind, Integer> turnsSeen = new HashMap<>();
+    private final Map<AggregateHistory.Kind, Turns> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
 
     /**
@@ -110,14 +110,20 @@ public final class MeasuredRanges implements RangeObserver {
     @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         AggregateHistory.Entry entry = history.entryOf(aggregate);
-        boolean late = place.restsOnLoop()
-                && turnsSeen.merge(AggregateHistory.Kind.of(place.line(), aggregate), 1, Integer::sum)
-                        > TURNS_CHECKED_IF_CARRIED;
+        Turns turns = place.inLoop()
+                ? turnsSeen.computeIfAbsent(AggregateHistory.Kind.of(place.line(), aggregate), _ -> new Turns())
+                : new Turns();
+        if (assumptions.refuted().contains(aggregate.lineage())) {
+            turns.refute();
+        }
+        boolean late = place.restsOnLoop() && turns.passesOverNext();
         boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
         Matrix allowance = allowance(entry, answer, kinked);
         Optional<RangeCheck> check =
                 late ? Optional.empty() : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
-        if (check.isPresent() && !mayTrust(check.get(), place)) {
+        boolean checksCurves =
+                !place.restsOnLoop() || turns.isRefuted() || (turns.isFirst() && wanted.size() < FEW_CHECKS);
+        if (check.isPresent() && !mayTrust(check.get(), place, checksCurves)) {
             return RangedMatrix.anything(answer);
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
@@ -129,8 +135,7 @@ public final class MeasuredRanges implements RangeObserver {
         for (int cell = 0; cell < answer.values().length; cell++) {
             double value = answer.values()[cell];
             double radius = SumRanges.MOST_PLACES * entry.moved(cell);
-            // The runs of a loop may have drifted apart on their ways to one result.
-            radius = place.restsOnLoop() ? Math.min(radius, KEPT_AFTER_LOOPS * Math.abs(value)) : radius;
+            radius = place.restsOnLoop() ? turns.radiusIfCarried(value, radius) : radius;
             if (Double.isInfinite(radius) && !place.restsOnLoop()) {
                 ranges.both(cell, Range.ANYTHING);
             } else if (Double.isFinite(value)) {
@@ -145,7 +150,9 @@ public final class MeasuredRanges implements RangeObserver {
                 ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
             }
         }
-        return broadcasts.traced(aggregate, ranges.build());
+        RangedMatrix measured = ranges.build();
+        turns.note(measured);
+        return broadcasts.traced(aggregate, measured);
     }
 
     /** Zero in each whole cell that is not to be taken for exact. */
@@ -161,9 +168,9 @@ public final class MeasuredRanges implements RangeObserver {
                 .map(RangeCheck::allowance);
     }
 
-    private boolean mayTrust(RangeCheck check, Place place) {
+    private boolean mayTrust(RangeCheck check, Place place, boolean checksCurves) {
         Hazard hazard = Hazard.of(check);
-        if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && place.restsOnLoop())) {
+        if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && !checksCurves)) {
             return true;
         }
         // The ranges have only narrowed since, unless they have been given a kink.
@@ -175,7 +182,7 @@ public final class MeasuredRanges implements RangeObserver {
         for (Fragment part : parts.apply(check.fragment())) {
             trusted &= broadcasts
                     .checkOf(part, RangeCheck.Scope.SHARE_OF_KINK, Matrix.scalar(KINK_OF_A_PART))
-                    .map(ofPart -> mayTrust(ofPart, place))
+                    .map(ofPart -> mayTrust(ofPart, place, checksCurves))
                     .orElse(true);
         }
         Lineage name = check.lineage();

@@ -37,6 +37,13 @@ class ReachOfRangesTest {
                 "B = 0; for (i in 1:140) B = B + mean(p * (d + (i - 140) * p / p != tie))",
                 "k = 1; for (i in 1:5) k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 3e-16)",
                 "e = 1; for (i in 1:4) e = e - (d + 1) / 4; B = 2 + (e == tie)",
+                "for (i in 1:7) d = 2 * d - d; B = 2 + (d == tie)",
+                "for (i in 1:7) d = (1 + d) - 1; B = 2 + (d == tie)",
+                "k = 1; for (i in 1:9) { k = mean(atan(k + x)); B = mean(p * (k * d * p / p != k * tie)) }",
+                "k = 1; for (i in 1:9) { k = mean(atan(k + x)); B = mean(p + 0 / (k * (d - tie) * p)) }",
+                "k = 1; for (i in 1:9) { k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 3e-16) }",
+                "k = 1; for (i in 1:9) { k = mean(atan(k + x)); B = mean(p + 0 / (k * (d - tie) * p)); print(B) }",
+                "k = 1; for (i in 1:9) { k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 3e-16); print(B) }",
                 "B = nrow(seq(0, 0.75 - abs(d - tie), 0.25))",
                 "B = 2 + sum(seq(1 + d, 3.5) == 1 + tie)",
                 "B = t(p * (d * p / p != tie)) %*% Z",
@@ -51,6 +58,11 @@ class ReachOfRangesTest {
     @ValueSource(
             strings = {
                 "B = 0; for (i in 1:9) { if (mean(p) > i / 4) B = B + mean(p > i * mean(p)) }",
+                "z = x - mean(x); b = 0; for (i in 1:300) b = b - (b - mean(z)) / 2; B = 1 + b",
+                "z = x - mean(x); b = 0; w = 0; for (i in 1:40) { r = w * z + b - 2 * z; b = b - mean(r) / 2;"
+                        + " w = w - mean(r * z) / 2 }; B = mean(w * z + b > 0.3)",
+                "low = -9; high = 9; for (i in 1:60) { m = (low + high) / 2;"
+                        + " if (mean(sigmoid(x + m)) > 0.3) high = m else low = m }; B = m",
                 "s = sd(x); B = seq(-s, s, s / 2) + sum(seq(0, mean(p), 0.25))",
                 "B = t(max(x - mean(x), 0)) %*% (Z > colMeans(Z))",
                 "B = colSums(abs(cbind(x, Z) - colMeans(cbind(x, Z))))",

@@ -110,6 +110,14 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
         return full.arePoints();
     }
 
+    /** Whether it is nothing but rounding: it is not exact, and every cell that is not may be zero. */
+    public boolean isNoise() {
+        return !isExact()
+                && IntStream.range(0, size())
+                        .mapToObj(full::get)
+                        .allMatch(range -> !range.isOpen() || (range.holds(0) && !range.isUnbounded()));
+    }
+
     public double name(int cell) {
         if (!(full.low[cell] < full.high[cell])) {
             return CellNames.ofExact(value.values()[cell]);

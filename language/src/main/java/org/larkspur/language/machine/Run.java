@@ -171,8 +171,8 @@ sealed class Run implements Execution permits RehearsedRun {
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 graph.at(machine.line());
                 graph.ranges()
-                        .ifPresent(
-                                ranges -> ranges.at(machine.isInLoop(), machine.next() instanceof Instruction.Repeat));
+                        .ifPresent(ranges -> ranges.at(
+                                machine.next(), machine.isInLoop(), machine.next() instanceof Instruction.Repeat));
                 graph.meter().instruction();
                 if (machine.next() instanceof Instruction.Branch branch) {
                     take(branch);

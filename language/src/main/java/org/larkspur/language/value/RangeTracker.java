@@ -1,6 +1,8 @@
 package org.larkspur.language.value;
 
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -25,14 +27,11 @@ import org.larkspur.language.RangeObserver;
  * are left to the perturbed runs.
  */
 public final class RangeTracker {
-    private static final double KEPT_IN_LOOPS = 0x1p-44;
-
-    /** A kink under this share of a value's largest cell is forgotten at the end of a turn. */
-    private static final double FORGOTTEN_IN_LOOPS = 1e-11;
-
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     private final RangeObserver observer;
+    private final Map<Object, LoopCut> cuts = new IdentityHashMap<>();
+    private Object instruction;
     private boolean inLoop;
     private long loops;
     private long turn;
@@ -41,6 +40,9 @@ public final class RangeTracker {
     /** What is kept with a node. */
     static final class Track {
         private final boolean inLoop;
+
+        /** Null outside loops. */
+        private final LoopCut loopCut;
 
         /** Counts the outermost loops. */
         private final long loop;
@@ -62,10 +64,11 @@ public final class RangeTracker {
 
         private boolean restsOnLoop;
 
-        private Track(boolean inLoop, long loop, long turn, long seed) {
+        private Track(LoopCut loopCut, long loop, long turn, long seed) {
+            this.loopCut = loopCut;
             this.loop = loop;
             this.seed = seed;
-            this.inLoop = inLoop;
+            this.inLoop = loopCut != null;
             this.turn = turn;
         }
 
@@ -73,11 +76,17 @@ public final class RangeTracker {
             return inLoop && user.inLoop && loop == user.loop && (restsOnLoop || turn != user.turn);
         }
 
+        private void noteTurn() {
+            if (inLoop && ranges != null) {
+                loopCut.note(ranges);
+            }
+        }
+
         private RangedMatrix seenBy(Track user) {
             if (!restsOnLoop || turn == user.turn || !isCarriedTo(user)) {
                 return ranges;
             }
-            cut = cut == null ? cut(ranges) : cut;
+            cut = cut == null ? loopCut.of(ranges) : cut;
             return cut;
         }
 
@@ -93,14 +102,16 @@ public final class RangeTracker {
     }
 
     /** Says where the next instruction is. */
-    public void at(boolean insideLoop, boolean endsTurn) {
+    public void at(Object next, boolean insideLoop, boolean endsTurn) {
+        instruction = next;
         loops += insideLoop && !inLoop ? 1 : 0;
         inLoop = insideLoop && !observer.proves();
         turn += endsTurn ? 1 : 0;
     }
 
     Track newTrack() {
-        return new Track(inLoop, loops, turn, mix(0, ++seeds));
+        LoopCut cut = inLoop ? cuts.computeIfAbsent(instruction, _ -> new LoopCut()) : null;
+        return new Track(cut, loops, turn, mix(0, ++seeds));
     }
 
     /** Takes a node that has its value, and still has its inputs. */
@@ -150,6 +161,7 @@ public final class RangeTracker {
             return;
         }
         track.ranges = ranges;
+        track.noteTurn();
         long origin = mix(ruled == null ? 0 : ruled.operator().toString().hashCode(), contentOf(result));
         for (int i = 0; i < inputs.length; i++) {
             if (inputs[i] == ranges) {
@@ -219,6 +231,7 @@ public final class RangeTracker {
                 ? null
                 : ranges.named(track.origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
         track.restsOnLoop &= !ranges.isExact();
+        track.noteTurn();
     }
 
     private static Track inherited(Lazy<?> node) {
@@ -275,7 +288,7 @@ public final class RangeTracker {
                     RangedMatrix ranges = rangesOf(node, here);
                     for (int cell = 0; cell < ranges.size(); cell++) {
                         Range full = ranges.full().get(cell);
-                        boolean kinked = !(ranges.kink().get(cell).width() <= FORGOTTEN_IN_LOOPS * full.size());
+                        boolean kinked = !(ranges.kink().get(cell).width() <= LoopCut.FORGOTTEN * full.size());
                         if (full.isOpen()
                                 && (observer.proves() || full.isAnything() || kinked || isUndecided.test(full))) {
                             return false;
@@ -314,30 +327,6 @@ public final class RangeTracker {
 
     void writes(Progress.Output output, Central value) {
         observer.writes(output, rangesOf(value.cells(), newTrack()));
-    }
-
-    private static RangedMatrix cut(RangedMatrix ranges) {
-        double[] values = ranges.value().values();
-        double largest = Arrays.stream(values)
-                .filter(Double::isFinite)
-                .map(Math::abs)
-                .max()
-                .orElse(0);
-        RangedMatrix.Builder cut = new RangedMatrix.Builder(ranges.value());
-        for (int cell = 0; cell < values.length; cell++) {
-            Range full = ranges.full().get(cell);
-            Range kink = ranges.kink().get(cell);
-            double kept = KEPT_IN_LOOPS * Math.abs(values[cell]);
-            Range near =
-                    new Range(Math.max(full.low(), values[cell] - kept), Math.min(full.high(), values[cell] + kept));
-            if (kink.width() > FORGOTTEN_IN_LOOPS * largest) {
-                cut.full(cell, near.isOpen() ? kink.with(near) : kink);
-                cut.kink(cell, kink);
-            } else {
-                cut.full(cell, near);
-            }
-        }
-        return cut.build().withNames(ranges.names());
     }
 
     private static long contentOf(Matrix value) {
