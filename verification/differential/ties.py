@@ -63,7 +63,7 @@ SETTINGS = (
     "{}",
     "for (i in 1:2) {{ {} }}",
     "for (i in 1:6) gap = 3 * gap - 2 * gap\n{}",
-    "k = 1; first = gap; for (i in 1:6) {{ k = mean(atan(k + y / 3)); gap = first * k; {}; print(out) }}",
+    "k = 1; first = gap; for (i in 1:6) {{ k = mean(atan(k + y / 3)); gap = first * k; {} }}",
     "k = 1; for (i in 1:25) k = mean(atan(k + y * k / 3))\n{}\nout = out + k",
 )
 

@@ -70,7 +70,7 @@ final class RangeVerification {
             Optional<LarkspurException> refusal,
             List<Fork> forks,
             boolean ended,
-            boolean hadWholeSums,
+            List<WantedCheck> wholeSums,
             Set<Lineage> confirmed,
             Set<Lineage> refuted) {
         boolean isInDoubt() {
@@ -119,18 +119,36 @@ final class RangeVerification {
     /** A refusal or a fork stands unless a replay with narrower ranges gets to the end without one. */
     private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
         Outcome outcome = tried(tolerance, Assumptions.FIRST);
-        if (!outcome.isInDoubt()) {
-            return Optional.empty();
+        if (!outcome.isInDoubt() && !outcome.wholeSums().isEmpty() && magnifiesWholeSums(tolerance)) {
+            Set<Lineage> inexact = withFinding(Finding.REFUTED, outcome.wholeSums(), ask(outcome.wholeSums()));
+            if (!inexact.isEmpty()) {
+                outcome = tried(tolerance, Assumptions.FIRST.withKinksIn(inexact::contains));
+            }
         }
-        Predicate<Lineage> isExact = outcome.hadWholeSums() ? exactWholeSums(tolerance) : _ -> false;
-        outcome = outcome.after(
-                tried(tolerance, new Assumptions(isExact, true, outcome.confirmed(), outcome.refuted(), false)));
-        if (outcome.isInDoubt() && !outcome.refuted().isEmpty()) {
-            outcome = outcome.after(
-                    tried(tolerance, new Assumptions(isExact, true, outcome.confirmed(), outcome.refuted(), true)));
+        if (outcome.isInDoubt()) {
+            Predicate<Lineage> isExact = outcome.wholeSums().isEmpty() ? _ -> false : exactWholeSums(tolerance);
+            Assumptions narrower =
+                    Assumptions.FIRST.withKinksIn(isExact.negate()).relatingErrors();
+            outcome = outcome.after(tried(tolerance, narrower.after(outcome.confirmed(), outcome.refuted())));
+            if (outcome.isInDoubt() && !outcome.refuted().isEmpty()) {
+                outcome = outcome.after(
+                        tried(tolerance, narrower.allowingSmallKinks().after(outcome.confirmed(), outcome.refuted())));
+            }
         }
         forks = outcome.forks();
         return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
+    }
+
+    /** Whether it would matter if the sums that came out whole were not exact. No site is asked. */
+    private boolean magnifiesWholeSums(double tolerance) {
+        try {
+            Optional<Progress.Finished> _ =
+                    replay(measured(tolerance, Assumptions.FIRST.withKinksIn(_ -> true), _ -> Finding.UNKNOWN));
+            return !forks.isEmpty();
+        } catch (LarkspurException failure) {
+            LarkspurException _ = ifRounding(failure);
+            return true;
+        }
     }
 
     /** If a kink that the sites have found reaches no output, its like in a later turn of the same loop still may. */
@@ -158,23 +176,17 @@ final class RangeVerification {
                 ended = replay(measured(tolerance, assumptions, check -> findingOf(replies.get(check))))
                         .isPresent();
             }
-            return new Outcome(
-                    Optional.empty(), forks, ended, !hopeful.wholeSums().isEmpty(), confirmed, refuted);
+            return new Outcome(Optional.empty(), forks, ended, hopeful.wholeSums(), confirmed, refuted);
         } catch (LarkspurException failure) {
             return new Outcome(
-                    Optional.of(ifRounding(failure)),
-                    List.of(),
-                    true,
-                    !hopeful.wholeSums().isEmpty(),
-                    confirmed,
-                    refuted);
+                    Optional.of(ifRounding(failure)), List.of(), true, hopeful.wholeSums(), confirmed, refuted);
         }
     }
 
     /** Asks the sites of all sums that came out whole. One that they cannot be asked of is taken for exact. */
     private Predicate<Lineage> exactWholeSums(double tolerance) throws InterruptedException {
-        MeasuredRanges trusting = measured(
-                tolerance, new Assumptions(_ -> true, true, Set.of(), Set.of(), false), _ -> Finding.CONFIRMED);
+        MeasuredRanges trusting =
+                measured(tolerance, Assumptions.FIRST.withKinksIn(_ -> false).relatingErrors(), _ -> Finding.CONFIRMED);
         try {
             Optional<Progress.Finished> _ = replay(trusting);
         } catch (LarkspurException failure) {

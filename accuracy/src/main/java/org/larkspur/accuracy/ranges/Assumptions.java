@@ -8,24 +8,39 @@ import org.larkspur.algebra.Lineage;
 /**
  * How a replay takes its ranges. The first is cheap and wide. Only if it refuses are they narrowed, at more cost.
  *
- * @param isExact whether a sum that came out whole is taken for exact, by its lineage
+ * @param isRounded whether a sum that came out whole is taken for rounded, by its lineage
+ * @param kinksWholeSums whether the range of such a sum is a kink too, since no perturbed run has moved it
  * @param relatesErrors whether samples of the errors go with the ranges
  * @param confirmed the aggregates whose checks the sites have confirmed in an earlier replay
  * @param refuted the aggregates whose checks the sites have refused in an earlier replay
  * @param allowsSmallKinks whether those are allowed a small kink, which goes on with them
  */
 public record Assumptions(
-        Predicate<Lineage> isExact,
+        Predicate<Lineage> isRounded,
+        boolean kinksWholeSums,
         boolean relatesErrors,
         Set<Lineage> confirmed,
         Set<Lineage> refuted,
         boolean allowsSmallKinks) {
-    public static final Assumptions FIRST = new Assumptions(_ -> false, false, Set.of(), Set.of(), false);
+    public static final Assumptions FIRST = new Assumptions(_ -> true, false, false, Set.of(), Set.of(), false);
+
+    /** The other whole sums are exact. */
+    public Assumptions withKinksIn(Predicate<Lineage> wholeSums) {
+        return new Assumptions(wholeSums, true, relatesErrors, confirmed, refuted, allowsSmallKinks);
+    }
+
+    public Assumptions relatingErrors() {
+        return new Assumptions(isRounded, kinksWholeSums, true, confirmed, refuted, allowsSmallKinks);
+    }
+
+    public Assumptions allowingSmallKinks() {
+        return new Assumptions(isRounded, kinksWholeSums, relatesErrors, confirmed, refuted, true);
+    }
 
     /** The same, with what the sites have said since. */
     public Assumptions after(Set<Lineage> nowConfirmed, Set<Lineage> nowRefuted) {
         Set<Lineage> all = new HashSet<>(refuted);
         all.addAll(nowRefuted);
-        return new Assumptions(isExact, relatesErrors, nowConfirmed, all, allowsSmallKinks);
+        return new Assumptions(isRounded, kinksWholeSums, relatesErrors, nowConfirmed, all, allowsSmallKinks);
     }
 }

@@ -129,6 +129,8 @@ public final class MeasuredRanges implements RangeObserver {
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
                 || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
         Optional<Matrix> doubts = late ? Optional.empty() : doubts(aggregate, entry, place);
+        // Products are left out, or every ill-conditioned fit to whole columns would need a check at the sites.
+        boolean kinksWholeSums = assumptions.kinksWholeSums() && aggregate instanceof Fragment.Sums;
         boolean squares = Squares.areSummedBy(aggregate);
         boolean gram = Squares.areOnTheDiagonalOf(aggregate);
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
@@ -139,15 +141,17 @@ public final class MeasuredRanges implements RangeObserver {
             if (Double.isInfinite(radius) && !place.restsOnLoop()) {
                 ranges.both(cell, Range.ANYTHING);
             } else if (Double.isFinite(value)) {
+                boolean doubted = doubts.isPresent() && doubts.get().values()[cell] == 0;
                 boolean inexact =
                         (rounds && value != Math.rint(value) && !broadcasts.isExactExtreme(aggregate, cell, value))
-                                || (doubts.isPresent() && doubts.get().values()[cell] == 0);
+                                || doubted;
                 radius = Math.max(radius, inexact ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
                 boolean neverNegative =
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
                 double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
                 double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
                 ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
+                kink += doubted && kinksWholeSums ? radius : 0;
                 ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
             }
         }
@@ -165,7 +169,7 @@ public final class MeasuredRanges implements RangeObserver {
         // The errors of broadcast values have been measured.
         Optional<RangeCheck> check = new BroadcastRanges().checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
         check.ifPresent(found -> wholeSums.put(aggregate.lineage(), new WantedCheck(found, place.line())));
-        return check.filter(_ -> !assumptions.isExact().test(aggregate.lineage()))
+        return check.filter(_ -> assumptions.isRounded().test(aggregate.lineage()))
                 .map(RangeCheck::allowance);
     }
 

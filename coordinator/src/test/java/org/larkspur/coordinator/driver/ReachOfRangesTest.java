@@ -77,6 +77,9 @@ class ReachOfRangesTest {
     void aSumThatIsWholeAtEverySiteIsExactOnlyIfItsTermsAre() throws InterruptedException {
         assertThat(scripts.run("B = sum(tiny)").get(0, 0)).isEqualTo(MemoryConsortium.ROWS / 2);
         scripts.assertFails("B = 2 + (sum(tiny) == nrow(X) / 2)", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("B = 2 + 1e7 * (sum(tiny) - nrow(X) / 2)", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertFails("B = 2 + mean(1e12 * p * (sum(tiny) - nrow(X) / 2))", ErrorCode.NUMERICALLY_UNSTABLE);
+        scripts.assertRight("B = 2 + 1e7 * (sum(quarter) - nrow(X) / 4)");
         scripts.assertFails("B = 2 + mean(tiny > mean(tiny))", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 }
