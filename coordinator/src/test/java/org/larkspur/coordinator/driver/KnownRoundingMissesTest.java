@@ -1,0 +1,86 @@
+package org.larkspur.coordinator.driver;
+
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.testing.KnownIssue;
+
+/** One script for each thing that docs/accuracy.md says the check can miss. Rounding decides each, and none is refused. */
+class KnownRoundingMissesTest {
+    /** The value {@code d} is zero but for rounding, and no perturbed run is likely to make it {@code tie}. */
+    private static final String OPENING = """
+            X = read('X'); x = X[, 1]; p = exp(X[, 2]); tiny = X[, 3]
+            d = mean(p * 7) / mean(p) / 7 - 1; tie = 11 * 2 ^ (-52)
+            """;
+
+    private final Random random = new Random(5);
+    private final Scripts scripts = new Scripts(
+            new MemoryConsortium()
+                    .atLenders(
+                            "X",
+                            table(
+                                    3,
+                                    (row, col) -> col < 2
+                                            ? random.nextGaussian()
+                                            : row % 50 == 20 ? Math.nextUp(0.5) : 0.5)),
+            OPENING);
+
+    /** Adding from left to right moves the sum by 1.9e-12 of itself, and the result by 1.9e-9. */
+    @Test
+    @KnownIssue("R7: an engine that adds many equal terms one by one errs by more than any perturbed run")
+    void aLongSumOfEqualTermsMayBeFarOff() {
+        assertRefused("B = 1 + 1000 * (sum(matrix(0.1, 100000, 1)) / 10000 - 1) + 0 * d");
+    }
+
+    /** The map spends about one turn in 500 so near to its top. */
+    @Test
+    @KnownIssue("R7: where chaos seldom picks the other result, all the runs agree")
+    void aResultThatChaosNearlyAlwaysPicksIsRefused() {
+        assertRefused("""
+                z = 0.3 + mean(x); for (i in 1:200) z = 3.99 * z * (1 - z)
+                B = 0.99749 - z; for (i in 1:60) B = tanh(3 * B)
+                """);
+    }
+
+    @Test
+    @KnownIssue("R7: a branch on a value that its loop carries is left to the perturbed runs")
+    void aTieInACarriedBranchIsRefused() {
+        assertRefused("e = 1; B = 1; for (i in 1:4) { e = e - (d + 1) / 4; if (e == 5 * tie) B = 2 }");
+    }
+
+    @Test
+    @KnownIssue("R7: the sites check a loop's late turns only if an early one had a kink")
+    void aTieInTheRowsOfOneLateTurnIsRefused() {
+        assertRefused("B = 1; for (i in 1:9) B = B + mean(p * (B * (d + i - 9) * p / p != B * tie))");
+    }
+
+    @Test
+    @KnownIssue("R7: a product of columns that is whole at every site is judged only at jumps")
+    void aWholeProductThatIsMagnifiedIsRefused() {
+        assertRefused("B = 2 + 1e7 * (t(tiny) %*% (tiny > 0) - nrow(X) / 2)");
+    }
+
+    @Test
+    @KnownIssue("R7: the sites check no more than 512 recipes in loops")
+    void aTieBeyondTheLastCheckIsRefused() {
+        assertRefused("B = 0; for (i in 1:520) B = B + mean(p * (d + (i - 520) * p / p != tie))");
+    }
+
+    @Test
+    @KnownIssue("R7: an error is relative to the whole output")
+    void aSmallCellThatIsOnlyRoundingIsRefused() {
+        assertRefused("B = rbind(as.matrix(1), as.matrix(d))");
+    }
+
+    @Test
+    @KnownIssue("R7: printed text is not checked")
+    void aPrintedValueThatRoundingDecidesIsRefused() {
+        assertRefused("print(sign(d)); B = mean(p)");
+    }
+
+    private void assertRefused(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+}
