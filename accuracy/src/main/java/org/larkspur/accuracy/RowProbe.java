@@ -1,5 +1,6 @@
 package org.larkspur.accuracy;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,8 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
@@ -42,6 +45,7 @@ final class RowProbe {
     /** Its multiples keep their fractions well apart. */
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
+    private static final int DIGITS_OF_A_LITERAL = 12;
     private static final int LARGE_TABLE = 1024;
     private static final Perturbation AMPLIFIED = new Perturbation(2, true, false);
 
@@ -56,7 +60,7 @@ final class RowProbe {
     private record Probe(Question own, Question amplified, double limit) {}
 
     /**
-     * @param besideLoneRun then broadcast values are moved too. A lone run may leave a mean as it was, or put it just as far
+     * @param besideLoneRun then what a recipe subtracts is moved too. A lone run may leave a mean as it was, or put it just as far
      *     below a constant column as the script's is above it, which a square hides. A mirrored pair cannot both do that.
      */
     RowProbe(boolean besideLoneRun) {
@@ -80,7 +84,7 @@ final class RowProbe {
                     && exposure.isShort()
                     && !isLargeTable(question.fragment())
                     && probedOnce.add(question.origin())) {
-                add(question, AMPLIFIED, besideLoneRun ? guessedFrom(question) : List.of(), MOVED_BY_CANCELLATION);
+                add(question, AMPLIFIED, besideLoneRun ? centresOf(question) : List.of(), MOVED_BY_CANCELLATION);
             }
         }
         return open.stream().map(Probe::amplified).toList();
@@ -112,13 +116,32 @@ final class RowProbe {
     /** A perturbed run that is a round ahead or behind cannot show which values are rounded. Then all are, but for whole ones. */
     private static List<Matrix> guessedFrom(Question own) {
         return broadcastsOf(List.of(own)).stream()
-                .map(value -> new Matrix(
-                        value.rows(),
-                        value.cols(),
-                        Arrays.stream(value.values())
-                                .map(cell -> cell == Math.rint(cell) ? cell : Math.nextUp(cell))
-                                .toArray()))
+                .map(value -> nudged(value, cell -> cell != Math.rint(cell)))
                 .toList();
+    }
+
+    /** The values that it adds or subtracts, a place higher. One with few digits is the script's own, and an approval binds it. */
+    private static List<Matrix> centresOf(Question own) {
+        return RowExpr.inputsFirst(own.fragment().operands()).stream()
+                .filter(node -> node.op() instanceof RowOp.Binary(BinaryOp function) && function.adds())
+                .flatMap(node -> node.inputs().stream())
+                .filter(input -> input.op() instanceof RowOp.Constant)
+                .flatMap(input -> CanonicalText.broadcastOf(input.op()).stream())
+                .map(value -> nudged(
+                        value,
+                        cell -> Double.isFinite(cell)
+                                && cell != Math.rint(cell)
+                                && BigDecimal.valueOf(cell).precision() > DIGITS_OF_A_LITERAL))
+                .toList();
+    }
+
+    private static Matrix nudged(Matrix value, DoublePredicate isRounded) {
+        return new Matrix(
+                value.rows(),
+                value.cols(),
+                Arrays.stream(value.values())
+                        .map(cell -> isRounded.test(cell) ? Math.nextUp(cell) : cell)
+                        .toArray());
     }
 
     private void add(Question question, Perturbation how, List<Matrix> theirs, double limit) {

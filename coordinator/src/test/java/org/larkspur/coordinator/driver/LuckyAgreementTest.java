@@ -130,6 +130,18 @@ class LuckyAgreementTest {
         }
     }
 
+    /** An approval binds the threshold, so a site would refuse any other. */
+    @Test
+    void lookingForThatLeavesTheScriptsOwnConstants() throws InterruptedException {
+        Scripts scripts = on(0);
+        scripts.assertRight(
+                MANY_PASSES + "B = sum(b) + sum(removeEmpty(target = x - 0.1, margin = 'rows', select = x < 0.4))");
+        assertThat(scripts.consortium().received.get(MemoryConsortium.lender(0)).stream()
+                        .flatMap(fragment -> fragment.cohort().filters().stream())
+                        .distinct())
+                .hasSize(1);
+    }
+
     @Test
     void theSmallEigenvaluesOfABadlyScaledMatrixAreRefused() {
         assertThat(returned(
