@@ -26,7 +26,7 @@ counts of prediction, so that stored jobs read as before, and are zero for new j
 **Cost.** A descent of 300 iterations takes 300 round trips and passes where it took about 12, and the sites evaluate 600 gradients where they evaluated about 60.
 At 2.1 billion rows such a job is projected to take about 48 hours, which is the limit on a job's time.
 
-The burst with seed 9318 ran in turn on 32 hyperthreads, and no job failed or was wrong. `8c18c395` has this fix, most of the others, and [the attempt at ranges](0557-ranges-a-first-attempt.md).
+The burst with seed 9318 ran in turn on 32 hyperthreads, and no job failed or was wrong. `8c18c395` has this fix, most of the others, and [the attempt at ranges](0557-jumps-that-every-run-passed-by-luck.md#the-first-attempt).
 
 | | `0783a52b` | `8c18c395` |
 |---|---|---|

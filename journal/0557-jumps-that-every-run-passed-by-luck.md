@@ -1,7 +1,7 @@
 # Rounding decided a jump, a pole or a clamp, and every run agreed by luck (R7)
 
-**How it showed.** Of 1,500 short scripts that give a value which is zero but for rounding to `sign`, `d / d`, `max(d * 1e16, 0.5)` and the like, 51 were returned and wrong. So were the fuzzer's
-seeds 4022570, 3675443, 4037595, 4022286 and 3639787.
+**How it showed.** Of 1,500 short scripts that give a value which is zero but for rounding to `sign`, `d / d`, `max(d * 1e16, 0.5)` and the like, 53 were returned and wrong at `0783a52b`,
+and 32 after [R6](0556-values-that-no-run-disturbed.md). So were the fuzzer's seeds 3675443, 4037595, 4022286 and 3639787.
 
 **Cause.** A perturbed run is a sample. It moves a value across zero but seldom onto it, an even use hides the sign, a clamp hides noise that is one-sided, and some results need two roundings at once. More runs do not end that.
 
@@ -11,35 +11,36 @@ seeds 4022570, 3675443, 4037595, 4022286 and 3639787.
 - **An aggregate's full range is measured by the perturbed runs,** since [no site may tell a width](0770-a-check-of-ranges-tells-one-bit.md). They are sound where a recipe is nearly linear, and the sites confirm that it is.
 - **Ranges also acquit.** With refusals alone, 2.3% of the fuzzer's stable scripts were refused. A refused result is now returned if the sites confirm narrow full ranges that prove it.
 
-The fuzzer's test allows 2% of its stable scripts to be refused, and 63 of 3,234 from seed 4,000 now are, which is 1.95%. Most of the proofs that fail do so because each claim must be some ten times wider than those it rests on.
+## The first attempt
 
-**Tests.** `RangeArithmeticTest`, `RangesTest`, `RangeConsumerTest` and `test_ties.py`, whose generator is `python3 -m verification.differential ties`.
+Plain ranges (`719d583a`) left none of the 1,500 wrong, but were held back, since they refused ordinary scripts that have one answer.
 
-**Cost.** One more run at the centre, with about five times the arithmetic, and a job holds its aggregates until it ends, up to 32 MiB. A job that gives rounded rows to a jump, or outside a loop to a curved
-function, takes one more round trip, in which the sites send those aggregates again and make a pass that is not vectorized. A refusal may take up to seven more.
-A step's work has a new field, and there is a new refusal, both within version 3 of the protocol.
-
-## What must be mended before this lands
-
-These older tests of the driver fail with the ranges. None has been changed.
-
-| Tests | Why | What to do |
+| It refused | Because | Now |
 |---|---|---|
-| `CloseCallsTest`: `aLoopThatMightHaveGoneOnIsRefused`, `aLoopThatMightHaveStoppedSoonerIsRefused` | Their script rests on a sum that is exact, which they count on the check not knowing. By reading, the proof now finds that out and rightly returns the result | Give them a tolerance or a script that no proof reaches, so that they still test close calls |
-| `CancellationTest.aValueLessItselfIsZero`; `LuckyAgreementTest`: `whatRoundingCannotPickIsReturned`, `rowsThatTieWithTheVeryMeanThatFilledThemAreReturned`; `RowRoundingTest.whatEveryEngineAgreesOnIsReturned`; `TiedScoresTest.aScoreThatIsExactOrDoesNotTieIsReturned`; `UnlikelyTiesTest.whatNoOrderCouldChangeIsReturned` | Stable scripts are refused: `s - min(s)`, `sum(v < max(v))`, `order(rbind(b, b))`, and `z - m` where `m` filled `z`. Only whole matrices are known to be one value, not cells | In `CellRanges.binary`, `SumRanges` and `RangeRules.order`, two cells with the same value and the same ends could count as one value. In the rows an extreme has other ends than the row that it came from, so it needs its recipe compared |
-| `TiedScoresTest.lookingForTiesCostsNoRoundTrip`, `UnlikelyTiesTest.lookingForThemCostsNoRoundTrip` | The check of ranges takes one more round trip | Accept that and change the counts, or send the checks with the last round |
+| `sqrt(s - min(s))`, `s == max(s)`, and `z - m` where `m` filled the gaps of `z` | only whole matrices were known to be one value | each cell has a name, which selecting and copying keep (`CellNames`) |
+| `if (r > 1) r = 1` | any undecided branch was refused | both arms are run, and must give the same outputs (`BothArms`) |
+| `mean(X %*% b > 0.2)` with a raw column of years | a solver's range bounds each coefficient alone, and was 25,000 times too wide for the scores | samples of the errors go with the ranges (`SampledRanges`) |
 
-## Where to go on
+Then 166 scripts of the kind that analysts write were run with ranges and without: scaling, binning, ranks, imputation, scorecards and fits, on 26,000 loans. Two were refused only with ranges, and are mended:
+`normalize` of a column that was clamped at 11.3, whose extreme was not known to be exact, and a rank counted from `svd`, whose least value's range went below zero.
 
-The perturbed runs alone still decide in these places. The first two have tests in `test_ties.py` that are expected to fail.
+**Tests.** `RangeArithmeticTest`, `RangesTest`, `ReachOfRangesTest`, `SameValuesTest`, `BothArmsTest`, `FittedScoresTest`, `RangeConsumerTest` and `test_ties.py`, whose generator is `python3 -m verification.differential ties`.
 
-1. **A branch inside a loop.** `RangeTracker.decides` lets it pass, since a test for convergence is meant to be close. It could judge those whose condition rests on nothing that the loop carries (`Track.restsOnLoop`).
-2. **Rows in a loop's later turns, and curved functions in any turn** (`MeasuredRanges.mayTrust`). A check in every turn would make a descent many times slower until `RangedRecipe` is vectorized. And a bisection ends
-   on a tie by design, so the last turns need a rule of their own.
-3. **An aggregate of values that a loop carries** is given 2^-44 of itself, since the runs may have drifted apart. So a gradient that is all rounding does not look it. The sites' magnitudes (`Total`) would do better.
-4. **A recipe over two groups of sites** is not checked (`PlannedRun.asWritten`). Those that `SeparateSites` can split need only a check for each piece.
-5. **A size or a parameter** that is made of a rounded value is judged only at zero and at whole numbers. The length of `seq(0, x, 0.25)` is not.
-6. **A sum of stored fractions that comes out whole at every site,** such as 0.1 in 400 rows, is moved by no run, and so is taken for exact. A check of full ranges with no allowance would tell.
-7. **Beyond the [limits](../docs/limits.md)** the replay ends, and says nothing.
+## Cost
+
+- One more run at the centre, with about five times the arithmetic. A job holds its aggregates until it ends, up to 32 MiB.
+- A job that gives rounded rows to a jump or a curved function takes one more round trip, in which the sites send those aggregates again and make a pass that is not vectorized.
+  A descent that starts from zero takes none. Those of the 166 scripts that completed took 8% more round trips.
+- A result that is in doubt takes several more, and a branch that rounding decides runs the script again for each other path.
+- A step's work has a new field, and there is a new refusal, both within version 3 of the protocol.
+
+## What remains
+
+The perturbed runs alone still decide [where no range reaches](../docs/accuracy.md#what-it-can-miss). `KnownRoundingMissesTest` has a script for each such place, and they are expected to fail.
+
+- **A branch on a value that its loop carries.** A test for convergence is meant to be close, and a bisection ends on a tie by design. Refusing those would refuse most loops that stop by themselves.
+- **The rows in a loop's late turns,** unless an early turn had a kink. A check in every turn would make a descent many times slower, until `RangedRecipe` is vectorized.
+- **A product of columns that is whole at every site,** and is magnified without a jump. Doubting it would send every ill-conditioned fit to whole columns back to the sites.
+- **A check that is not made,** since it is beyond the [limits](../docs/limits.md) or a site refuses it for another reason than rounding.
 
 The older signs of luck (`RowProbe`, `NearTies`, `Trajectory`) are needless outside these places, but not inside them, so they stay.

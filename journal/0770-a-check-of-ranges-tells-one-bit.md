@@ -17,6 +17,7 @@ Only if it is cleared does the site make a second pass, with ranges. The reply i
 So without approvals it adds nothing. With them, it adds for each approved aggregate and each choice of its open values the power of four above a width. Those open values already allow
 differencing, which gives the same rows' values exactly. Where none is open, the width comes from the site's own library functions and sums, whose ties the perturbed forms of the recipe already move.
 
-**Tests.** `RangeConsumerTest`, `ApprovedRangesTest`.
+**Tests.** `RangeConsumerTest`, `ApprovedRangesTest`, and `SiteTotalTest` for a site with workers.
 
-**Cost.** A rounded constant that an approval fixes, such as `log(2)`, makes the site refuse the check as not admitted. The job then goes by its perturbed runs, and the site's log has a refusal.
+**Cost.** An approval leaves open each value that other rounding moves in its rehearsals. Should it fix one that has a range all the same, the site refuses the check as not admitted.
+The job then goes by its perturbed runs, and the site's log has a refusal.

@@ -43,7 +43,7 @@ and 200 analysts. Not tried: masked joins, workers, flipped bits, full or stalle
 
 ## A second pass
 
-Another reader ran the same checker after that bug [was fixed](0790-a-leader-that-steps-down-freed-versions.md). The tree also had [the attempt at ranges](0557-ranges-a-first-attempt.md), and lacked the fixes from `0810` to `0835`. All six runs held.
+Another reader ran the same checker after that bug [was fixed](0790-a-leader-that-steps-down-freed-versions.md). The tree also had [the attempt at ranges](0557-jumps-that-every-run-passed-by-luck.md#the-first-attempt), and lacked the fixes from `0810` to `0835`. All six runs held.
 
 | Run | Seed | Answers compared, worst error |
 |---|---|---|

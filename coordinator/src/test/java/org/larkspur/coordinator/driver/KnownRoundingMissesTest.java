@@ -22,9 +22,8 @@ class KnownRoundingMissesTest {
                             "X",
                             table(
                                     3,
-                                    (row, col) -> col < 2
-                                            ? random.nextGaussian()
-                                            : row % 50 == 20 ? Math.nextUp(0.5) : 0.5)),
+                                    (row, col) ->
+                                            col < 2 ? random.nextGaussian() : row % 50 == 20 ? Math.nextUp(0.5) : 0.5)),
             OPENING);
 
     /** Adding from left to right moves the sum by 1.9e-12 of itself, and the result by 1.9e-9. */

@@ -18,8 +18,10 @@ import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.scan.Tile;
 
-/** Takes a {@link RangeCheck} through one pass. It always sees every row, so that its time does not tell where a
- * kink is. A width may rest on one row, so all that comes of it is whether to refuse. */
+/**
+ * Takes a {@link RangeCheck} through one pass. It always sees every row, so that its time does not tell where a kink is. A
+ * width may rest on one row, so all that comes of it is whether to refuse.
+ */
 final class RangeConsumer implements Shardable<CellWidths> {
     private static final int ROWS_AT_ONCE = 32;
     private static final int FLOPS_OF_A_CELL = 4;
@@ -40,7 +42,6 @@ final class RangeConsumer implements Shardable<CellWidths> {
     }
 
     private RangeConsumer(Request request, RangeCheck check) {
-
         this.check = check;
         this.recipe = new RangedRecipe(check);
         this.cohort = recipe.cohort();
