@@ -12,4 +12,4 @@ other point would hide such a stretch, and the sums are weighted, since `z` and 
 **Cost.** A script whose runs part and meet again is run 32 times at the centre where it was run 8 times.
 
 **What remains.** The further runs are a sample. If chaos picks one result 49 times in 50, they may all agree and another engine not. Refusing every script whose runs part would end that, but
-would also refuse a chaotic start that has only one place to settle.
+would also refuse a chaotic start that has only one place to settle. [0870](0870-chaos-in-one-cell.md) extends the watch to single cells.

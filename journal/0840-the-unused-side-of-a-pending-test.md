@@ -13,4 +13,4 @@ guess one side, and an approval would not cover the other.
 **Cost.** One node more for each such operation, and no round trip.
 
 **What remains.** These end in a named error, and only while a size or a test is pending: a constant matrix whose height turns out to be 1 is not repeated to fit
-another operand, and the check of `table`'s codes still binds a row value on the unused side.
+another operand, and the check of `table`'s codes still binds a row value on the unused side. [0871](0871-a-pending-height-of-one.md) mends both.

@@ -42,9 +42,10 @@ def datasets(seed) -> dict[str, np.ndarray]:
     ratios[random.random(ROWS) < 0.1, 2] = np.inf
     timed[:, :1] = np.where(recent, 1.7e9 + random.uniform(0, 60, (ROWS, 1)), random.uniform(0, 1.7e9, (ROWS, 1)))
     sentinels[random.random(ROWS) < 0.2, 0] *= 1e300
+    label = 1.0 * (random.random((ROWS, 1)) < 0.3)
     return {
         "X": X,
-        "label": 1.0 * (random.random((ROWS, 1)) < 0.3),
+        "label": label,
         "group": group,
         "recent": 1.0 * recent,
         "loss": np.where(group == 3, np.nan, random.uniform(0.1, 0.9, (ROWS, 1))),
@@ -53,6 +54,7 @@ def datasets(seed) -> dict[str, np.ndarray]:
         "seconds": np.floor(timed[:, :1]),
         "sentinels": sentinels,
         "tiny": (X + 1) * 1e-170,
+        "faint": np.where(label, 1e-295, 1) * (1 + np.abs(X)),
         "zeros": np.where(recent, -0.0, X[:, :1]),
     }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.larkspur.language.SwingingCells;
 import org.larkspur.language.Waypoints;
 
 /** What one run went through at the centre. It tells whether another run may have ended at the same result by luck. */
@@ -15,6 +16,7 @@ final class Trajectory {
     private final Map<Integer, List<Double>> margins = new HashMap<>();
     private final Map<Integer, Integer> turns = new HashMap<>();
     private final Waypoints waypoints = new Waypoints();
+    private final SwingingCells cells = new SwingingCells();
 
     void note(int line, double margin) {
         List<Double> noted = margins.computeIfAbsent(line, _ -> new ArrayList<>());
@@ -24,6 +26,15 @@ final class Trajectory {
 
     Waypoints waypoints() {
         return waypoints;
+    }
+
+    SwingingCells cells() {
+        return cells;
+    }
+
+    /** Whether the other run has been far from anywhere that this one was. */
+    boolean wasLeftBy(Trajectory other) {
+        return waypoints.wereLeftBy(other.waypoints) || cells.wereLeftBy(other.cells);
     }
 
     /** Whether some cell may have stayed on the same side of a discontinuity in both runs by chance alone. */

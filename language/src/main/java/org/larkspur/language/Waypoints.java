@@ -32,9 +32,12 @@ public final class Waypoints {
     /** Each is left room for several stretches. */
     private static final int MOST_OPERATIONS = MOST_IN_ALL / (4 * STRETCH);
 
+    private static final int ALL_CELLS = -1;
+
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
-    private record Operation(int line, String operator, int cells) {}
+    /** @param cell counted from 0, or {@link #ALL_CELLS} */
+    private record Operation(int line, String operator, int cells, int cell) {}
 
     private static final class Series {
         private double[] points = new double[4];
@@ -95,8 +98,15 @@ public final class Waypoints {
 
     /** Whole numbers are left out, since they are counters as a rule. But a value that settles on one has not died away. */
     public void note(int line, String operator, Matrix value) {
-        double[] cells = value.values();
-        Operation operation = new Operation(line, operator, cells.length);
+        note(new Operation(line, operator, value.values().length, ALL_CELLS), value.values());
+    }
+
+    /** One cell of an operation, which is then measured by its own size. */
+    void note(int line, String operator, Matrix value, int cell) {
+        note(new Operation(line, operator, value.values().length, cell), value.values()[cell]);
+    }
+
+    private void note(Operation operation, double... cells) {
         if (series.size() == MOST_OPERATIONS && !series.containsKey(operation)) {
             return;
         }

@@ -56,7 +56,7 @@ public record Forcing(
         return naive ? NAIVE : new Forcing(gram, rows, false, NONE.stages);
     }
 
-    /** A failed premise of the logical stage says that some stored value is not finite, and that may as well be a weight. */
+    /** The scan stage goes with the logical one, since approvals cover it only beside that. */
     Forcing without(Stage stage) {
         Set<Stage> left = new HashSet<>(stages);
         left.removeAll(stage == Stage.LOGICAL ? Set.of(stage, Stage.SCAN) : Set.of(stage));

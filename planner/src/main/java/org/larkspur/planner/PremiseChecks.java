@@ -5,7 +5,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
@@ -35,9 +34,9 @@ final class PremiseChecks {
         }
     }
 
-    /** A stage that has regrouped a product's terms, by fusing it or moving its weight. Both always rest on a premise. */
+    /** The stage that has regrouped a product's terms by fusing it, which always rests on a premise. */
     Optional<Stage> regroupingStage() {
-        return Stream.of(Stage.FUSION, Stage.SCAN).filter(stages::contains).findFirst();
+        return Optional.of(Stage.FUSION).filter(stages::contains);
     }
 
     boolean isFull() {

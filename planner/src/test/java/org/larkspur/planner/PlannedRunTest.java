@@ -31,7 +31,7 @@ class PlannedRunTest {
             for (i in 1:40) { STEP }
             write(w, "w")
             """;
-    private static final String WEIGHTED = "w = w - t(X * y) %*% tanh(X %*% w)";
+    private static final String SCALED = "w = w - sum(t(2 * cbind(X, exp(y))) %*% tanh(X %*% w))";
     private static final String SCORED = "move = t(X) %*% tanh(z); w = w - move; z = z - X %*% move";
 
     private static Planner planner(String step) {
@@ -73,11 +73,11 @@ class PlannedRunTest {
 
     @Test
     void aRefusedRewriteCostsOneRoundTripAndTheRunGoesOnAsWritten() {
-        List<String> trips = finish(start(WEIGHTED), (trip, question) -> trip == 30 ? REFUSED : plain(question));
+        List<String> trips = finish(start(SCALED), (trip, question) -> trip == 30 ? REFUSED : plain(question));
 
         assertThat(trips).hasSize(41);
-        assertThat(trips.subList(0, 30)).allMatch(trip -> trip.startsWith("t(loans) "));
-        assertThat(trips.subList(30, 41)).allMatch(trip -> trip.startsWith("t(loans * labels) "));
+        assertThat(trips.subList(0, 30)).allMatch(trip -> trip.startsWith("t(cbind(2 * loans, 2 * exp(labels))) "));
+        assertThat(trips.subList(30, 41)).allMatch(trip -> trip.startsWith("t(2 * cbind(loans, exp(labels))) "));
     }
 
     @Test
@@ -107,7 +107,7 @@ class PlannedRunTest {
 
     @Test
     void aGuardThatFailsInOneRunLeavesThePlansOtherRunsAlone() {
-        Planner planner = planner(WEIGHTED);
+        Planner planner = planner(SCALED);
         Plan plan = planner.plan(Forcing.NONE);
         List<String> first = finish(planner.start(plan, Rounding.NONE), (_, question) -> plain(question));
         finish(planner.start(plan, Rounding.NONE), (trip, question) -> trip == 3 ? REFUSED : plain(question));
@@ -141,7 +141,7 @@ class PlannedRunTest {
 
     @Test
     void theOperatorsSharesAddUpToThePlanWithoutItsOpeningAndClosingTrips() {
-        Explanation plan = planner("print(sum(abs(X %*% w))); " + WEIGHTED).explain(Forcing.NONE);
+        Explanation plan = planner("print(sum(abs(X %*% w))); " + SCALED).explain(Forcing.NONE);
         Estimate sum =
                 plan.operators().stream().map(Explanation.Operator::estimate).reduce(Estimate.ZERO, Estimate::plus);
 

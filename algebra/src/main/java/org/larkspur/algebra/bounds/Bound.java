@@ -16,6 +16,14 @@ import org.larkspur.algebra.rows.RowOp;
  * ordinary aggregate, which the gate judges like any other: the number of rows that keep to it.
  */
 public record Bound(RowExpr value, double limit) {
+    /** The claim that each cell is zero or at least so large, as a bound on how far it is from being either. */
+    public static Bound awayFromZero(RowExpr value, double smallest) {
+        RowExpr share = value.map(UnaryOp.ABS)
+                .zip(BinaryOp.MULTIPLY, RowExpr.constant(1 / smallest))
+                .zip(BinaryOp.MIN, RowExpr.ONE);
+        return new Bound(share.zip(BinaryOp.SUBTRACT, share.map(UnaryOp.FLOOR)), 0);
+    }
+
     /** The size of a cohort with filters is not known beforehand, so its count has that as a second cell. */
     public Fragment count(Cohort cohort) {
         RowExpr within = value.map(UnaryOp.ABS).zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(limit));

@@ -18,7 +18,7 @@ import org.larkspur.algebra.SafeRange;
  */
 public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Optional<Matrix> sizes)
         implements Partial {
-    private static final double SMALLEST_CELL = Math.pow(SafeRange.SMALLEST, 3);
+    public static final double SMALLEST_CELL = Math.pow(SafeRange.SMALLEST, 3);
     private static final double LARGEST_CELL = Math.pow(SafeRange.LARGEST, 3);
 
     public MomentTable {
@@ -40,12 +40,16 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Opt
     /**
      * Whether a cell may owe its value to underflow, or may overflow in a product with two coefficients. A cell is a
      * sum of products of three factors. A zero is believed unless its row's or its column's sum shows a tiny factor.
-     * Nor is the corner of a table of nothing but zeros, whose weights may all have underflowed.
+     * Nor is the corner of a table of nothing but zeros, whose weights may all have underflowed. A huge row or column
+     * would hide a tiny factor, so a cell is measured against their sums.
      */
     public boolean isOutOfRange(int row, int col) {
         double size = Math.abs(cells.get(row, col));
         if (size != 0) {
-            return size < SMALLEST_CELL || size > LARGEST_CELL;
+            double huge = Math.max(
+                    sizeOf(cells.get(row, cells.cols() - 1), leftPivot, row),
+                    sizeOf(cells.get(cells.rows() - 1, col), rightPivot, col));
+            return size < SMALLEST_CELL * (huge > SafeRange.LARGEST ? huge : 1) || size > LARGEST_CELL;
         }
         if (row == cells.rows() - 1 && col == cells.cols() - 1 && cells.isZero()) {
             return true;
@@ -54,6 +58,10 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Opt
         return isTiny(cells.get(row, cells.cols() - 1))
                 || isTiny(cells.get(cells.rows() - 1, col))
                 || isTiny(totalWeight);
+    }
+
+    private static double sizeOf(double sum, Matrix pivots, int at) {
+        return Math.abs(sum) + (at < pivots.cols() ? Math.abs(pivots.get(0, at)) : 0);
     }
 
     private static boolean isTiny(double sum) {

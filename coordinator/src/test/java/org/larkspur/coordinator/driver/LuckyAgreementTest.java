@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.testing.KnownIssue;
 
 /** Scripts in which rounding picks one of a few answers, so that one or two perturbed runs often agree by luck. */
 class LuckyAgreementTest {
@@ -162,13 +161,25 @@ class LuckyAgreementTest {
     }
 
     @Test
-    @KnownIssue("R8: runs count as apart only at 2% of a whole matrix, so chaos in one small cell is not seen")
     void chaosInOneSmallCellIsSeen() {
         assertThat(returned("""
                 v = matrix(1000, 3, 1); v[1, 1] = 0.3 + mean(x); first = matrix('1 0 0', 3, 1)
                 for (i in 1:200) v = v + first * (3.99 * v * (1 - v) - v)
                 B = as.scalar(v[1, 1]) - 0.4; for (i in 1:60) B = tanh(3 * B)
                 """)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "z = min(1.5 * z, 0.0405 / (z * z))",
+                "z = min(cbind(as.matrix(1.5 * z), as.matrix(0.0405 / (z * z))))",
+                "if (z < 0.3) z = 1.5 * z else z = 0.0405 / (z * z)"
+            })
+    void chaosOfProductsAndQuotientsIsSeen(String step) {
+        assertThat(returned("z = 0.25 + mean(x) / 9; for (i in 1:200) { " + step
+                        + " }\nB = z - 0.31; for (i in 1:60) B = tanh(3 * B)"))
+                .isZero();
     }
 
     private static long returned(String script) {

@@ -16,8 +16,9 @@ import org.larkspur.algebra.rows.RowOp;
  * @param dataset empty if every column is constant
  * @param columns for each column of the view, the dataset's column or {@link #CONSTANT}
  * @param scales finite, and not zero; for a constant column, its value, whatever that is
- * @param exactShifts false if a shift is the rounded sum or quotient of the script's constants. Its error is then the
- *     same in every row, and beside a cell that is close to the shift it may be large.
+ * @param exact false if a shift is the rounded sum or quotient of the script's constants. Its error is then the
+ *     same in every row, and beside a cell that is close to the shift it may be large. Also false if a column is
+ *     scaled down and then up, between which a cell may underflow.
  * @param rescaled whether some step multiplies or divides
  */
 public record ColumnView(
@@ -25,7 +26,7 @@ public record ColumnView(
         int[] columns,
         double[] shifts,
         double[] scales,
-        boolean exactShifts,
+        boolean exact,
         boolean rescaled) {
     public static final int CONSTANT = -1;
 
@@ -68,7 +69,7 @@ public record ColumnView(
                 parts.stream()
                         .flatMapToDouble(part -> Arrays.stream(part.scales))
                         .toArray(),
-                parts.stream().allMatch(ColumnView::exactShifts),
+                parts.stream().allMatch(ColumnView::exact),
                 parts.stream().anyMatch(ColumnView::rescaled));
     }
 
@@ -78,7 +79,7 @@ public record ColumnView(
                 Arrays.stream(chosen).map(column -> columns[column]).toArray(),
                 Arrays.stream(chosen).mapToDouble(column -> shifts[column]).toArray(),
                 Arrays.stream(chosen).mapToDouble(column -> scales[column]).toArray(),
-                exactShifts,
+                exact,
                 rescaled);
     }
 
@@ -89,13 +90,13 @@ public record ColumnView(
 
     /**
      * Whether its values are the script's up to the last bits, so that it may be computed in place of the script's steps.
-     * That takes exact shifts, and cells that none of those steps could have made overflow or underflow.
+     * That takes exact shifts and scales, and cells that none of those steps could have made overflow or underflow.
      */
     public boolean isFaithful(DatasetStatistics datasets) {
         if (dataset.isEmpty() || !rescaled) {
-            return exactShifts;
+            return exact;
         }
-        return exactShifts
+        return exact
                 && Arrays.stream(columns)
                         .allMatch(col -> col == CONSTANT
                                 || SafeRange.contains(

@@ -30,8 +30,8 @@ public final class ViewFinder {
 
     private final Map<RowExpr, ColumnView> found = new IdentityHashMap<>();
 
-    /** Whether the node that is being derived has needed a shift that is not exact. */
-    private boolean roundedShift;
+    /** Whether the node that is being derived has needed a shift or a scale that is not exact. */
+    private boolean inexact;
 
     private ViewFinder() {}
 
@@ -88,7 +88,7 @@ public final class ViewFinder {
         int cols = node.cols();
         ColumnView view = new ColumnView(
                 datasets.stream().findFirst(), new int[cols], new double[cols], new double[cols], true, false);
-        roundedShift = false;
+        inexact = false;
         boolean affine = switch (node.op()) {
             case RowOp.Source _ -> every(cols, col -> set(view, col, col, 0, 1));
             case RowOp.Constant(Matrix row) -> every(cols, col -> constant(view, col, row.get(0, col)));
@@ -116,7 +116,7 @@ public final class ViewFinder {
                 view.columns(),
                 view.shifts(),
                 view.scales(),
-                !roundedShift && inputs.stream().allMatch(ColumnView::exactShifts),
+                !inexact && inputs.stream().allMatch(ColumnView::exact),
                 scales || inputs.stream().anyMatch(ColumnView::rescaled));
     }
 
@@ -159,10 +159,16 @@ public final class ViewFinder {
             case SUBTRACT ->
                 !undoes(shift, c / scale)
                         && set(view, col, column, shifted(shift, c, scale), leftConstant ? -scale : scale);
-            case MULTIPLY -> set(view, col, column, shift, scale * c);
-            case DIVIDE -> rightConstant && set(view, col, column, shift, scale / c);
+            case MULTIPLY -> set(view, col, column, shift, rescaled(scale, scale * c));
+            case DIVIDE -> rightConstant && set(view, col, column, shift, rescaled(scale, scale / c));
             default -> false;
         };
+    }
+
+    /** A tiny cell that has been scaled down may have underflowed, and scaling it up again does not bring it back. */
+    private double rescaled(double before, double after) {
+        inexact |= Math.abs(before) < Math.min(1, Math.abs(after));
+        return after;
     }
 
     /** Adding a large offset rounds each cell, and taking it off again does not bring the digits back. */
@@ -174,7 +180,7 @@ public final class ViewFinder {
     private double shifted(double shift, double less, double scale) {
         double more = less / scale;
         boolean unrounded = shift == 0 && Math.abs(scale) == Math.scalb(1.0, Math.getExponent(scale));
-        roundedShift |= less != 0 && !(unrounded && more * scale == less);
+        inexact |= less != 0 && !(unrounded && more * scale == less);
         return shift + more;
     }
 

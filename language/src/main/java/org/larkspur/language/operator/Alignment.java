@@ -45,6 +45,10 @@ record Alignment(Graph graph, String operation, Rows leader) {
         if (operand instanceof Filled filled && filled.transposed() != leader.transposed() && filled.width() == 1) {
             return broadcast(Shapes.central(graph, filled, operation));
         }
+        if (operand instanceof Filled filled && filled.transposed() == leader.transposed()) {
+            requireHeight(filled.height(), true, () -> misfit(operand));
+            return constant(filled.row());
+        }
         return columns(operand);
     }
 
@@ -71,9 +75,17 @@ record Alignment(Graph graph, String operation, Rows leader) {
 
     /** Makes the run fail unless the number is that of the rows. */
     void requireHeight(Central claimed, Supplier<LarkspurException> otherwise) {
+        requireHeight(claimed, false, otherwise);
+    }
+
+    private void requireHeight(Central claimed, boolean orOne, Supplier<LarkspurException> otherwise) {
         if (graph.countedBy(claimed).filter(this::hasTheRowsOf).isEmpty()) {
             Central actual = leader.set().count(graph);
-            graph.check(() -> claimed.number() == actual.number(), otherwise, claimed, actual);
+            graph.check(
+                    () -> claimed.number() == actual.number() || (orOne && claimed.number() == 1),
+                    otherwise,
+                    claimed,
+                    actual);
         }
     }
 

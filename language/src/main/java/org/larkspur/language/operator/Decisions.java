@@ -37,13 +37,10 @@ public final class Decisions {
         Value cellwise = Elementwise.choose(graph, test, yes, no);
         if (cellwise instanceof Rows rows) {
             Alignment alignment = new Alignment(graph, "ifelse", rows);
-            Lazy<RowExpr> picked = pick(
-                    graph,
-                    test,
-                    rows.columns().expr(graph),
-                    alignment.columns(yes).expr(graph),
-                    alignment.columns(no).expr(graph));
-            return rows.with(Columns.of(graph, rows.width(), picked));
+            Lazy<RowExpr> ifTrue = alignment.columns(yes).expr(graph);
+            Lazy<RowExpr> ifFalse = alignment.columns(no).expr(graph);
+            Lazy<RowExpr> picked = pick(graph, test, rows.columns().expr(graph), ifTrue, ifFalse);
+            return rows.with(Columns.ofChoice(graph, rows.width(), picked, test, ifTrue, ifFalse));
         }
         Central cells = (Central) cellwise;
         Lazy<Matrix> picked = pick(graph, test, cells.cells(), ((Central) yes).cells(), ((Central) no).cells());

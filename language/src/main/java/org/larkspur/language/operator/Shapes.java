@@ -1,8 +1,10 @@
 package org.larkspur.language.operator;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.value.Central;
@@ -165,6 +167,39 @@ public final class Shapes {
         return !height.isKnown()
                 || graph.countedBy(height).isPresent()
                 || graph.datasets().mayBeBorrowers((long) height.number());
+    }
+
+    /** The constant matrix at the height that it has in common with the others among the operands. A single row is repeated. */
+    static Filled repeatedToFit(Graph graph, Filled filled, List<Value> operands) {
+        Central height = filled.height();
+        for (Value operand : operands) {
+            if (operand instanceof Filled other && other.height().cells() != height.cells()) {
+                height = commonHeight(graph, height, other.height(), () -> Errors.shapes("this", filled, other));
+            }
+        }
+        return new Filled(height, filled.row(), filled.transposed());
+    }
+
+    private static Central commonHeight(
+            Graph graph, Central one, Central other, Supplier<LarkspurException> otherwise) {
+        graph.check(
+                () -> one.number() == other.number() || one.number() == 1 || other.number() == 1,
+                otherwise,
+                one,
+                other);
+        if (one.isKnown()) {
+            return one.number() == 1 ? other : one;
+        }
+        if (other.isKnown()) {
+            return other.number() == 1 ? one : other;
+        }
+        // The gate lets no count of one row out.
+        if (graph.countedBy(one).isPresent() || graph.countedBy(other).isPresent()) {
+            return graph.countedBy(one).isPresent() ? one : other;
+        }
+        Supplier<Matrix> recipe = () -> one.number() == 1 ? other.matrix() : one.matrix();
+        return graph.compute("nrow", Central.Type.INTEGER, 1, 1, recipe, one, other)
+                .discreteIf(true);
     }
 
     /** Whether two constant matrices can be combined row by row. Heights that are not known yet are checked later. */

@@ -3,6 +3,7 @@ package org.larkspur.language.value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -63,6 +64,26 @@ public final class Columns {
         Columns columns = new Columns(List.of(new Strip(source, count, all)), count);
         columns.joined = source;
         return columns;
+    }
+
+    /** The same, of a recipe that a pending test picks from two. A verdict that only the unused one rests on does not bind it. */
+    public static Columns ofChoice(
+            Graph graph, int count, Lazy<RowExpr> picked, Central test, Lazy<RowExpr> yes, Lazy<RowExpr> no) {
+        Set<Lazy<?>> ofYes = Set.copyOf(Arrays.asList(yes.conditions));
+        Set<Lazy<?>> ofNo = Set.copyOf(Arrays.asList(no.conditions));
+        picked.conditions = Arrays.stream(picked.conditions)
+                .map(verdict -> ofYes.contains(verdict) == ofNo.contains(verdict)
+                        ? verdict
+                        : onlyIf(graph, test, ofYes.contains(verdict), verdict))
+                .toArray(Lazy<?>[]::new);
+        return of(graph, count, picked);
+    }
+
+    private static Lazy<Boolean> onlyIf(Graph graph, Central test, boolean outcome, Lazy<?> verdict) {
+        Lazy<Boolean> holds = graph.derive(() -> true, verdict);
+        Supplier<Lazy<Boolean>> instead =
+                () -> test.isKnown() && (test.number() != 0) == outcome ? holds : Lazy.known(true);
+        return graph.orElse(holds, instead, test.cells());
     }
 
     public static Columns join(Graph graph, List<Columns> parts) {

@@ -41,7 +41,8 @@ public final class Bilinear {
         TRACE
     }
 
-    private record Block(Coverage needs, LinearColumn[] left, LinearColumn[] right, boolean swapped) {
+    private record Block(
+            Coverage needs, Term leftTerm, LinearColumn[] left, Term rightTerm, LinearColumn[] right, boolean swapped) {
         /** The lines over the table's left atom. */
         LinearColumn[] first() {
             return swapped ? right : left;
@@ -72,6 +73,25 @@ public final class Bilinear {
                         blocks.add(block(cohort, l, leftLines, r, rightLines));
                     }
                 }));
+        if (part != Part.WHOLE) {
+            LinearColumn[] zeros = new LinearColumn[leftCols];
+            Arrays.fill(zeros, LinearColumn.ZERO);
+            termsThatMeetOnlyZeros(left, right)
+                    .forEach(l -> blocks.add(block(cohort, l, left.terms().get(l), Term.CONSTANT, zeros)));
+            termsThatMeetOnlyZeros(right, left)
+                    .forEach(r -> blocks.add(
+                            block(cohort, Term.CONSTANT, zeros, r, right.terms().get(r))));
+        }
+    }
+
+    /** Such a term adds nothing, but zero times a missing cell is missing. Any block that it is in shows that. */
+    private static List<Term> termsThatMeetOnlyZeros(LinearForm form, LinearForm other) {
+        return form.terms().entrySet().stream()
+                .filter(term -> !term.getKey().weights().isEmpty()
+                        || Arrays.stream(term.getValue()).anyMatch(line -> line.index().length > 0))
+                .filter(term -> other.terms().values().stream().noneMatch(lines -> overlap(term.getValue(), lines)))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /**
@@ -82,8 +102,13 @@ public final class Bilinear {
         this.rounding = rounding;
         UnaryOperator<LinearColumn[]> disturbed = lines ->
                 Arrays.stream(lines).map(line -> line.disturbed(rounding)).toArray(LinearColumn[]::new);
-        blocks.replaceAll(block ->
-                new Block(block.needs, disturbed.apply(block.left), disturbed.apply(block.right), block.swapped));
+        blocks.replaceAll(block -> new Block(
+                block.needs,
+                block.leftTerm,
+                disturbed.apply(block.left),
+                block.rightTerm,
+                disturbed.apply(block.right),
+                block.swapped));
     }
 
     /** The tables that it needs, one for each pair of terms. */
@@ -145,6 +170,9 @@ public final class Bilinear {
                 && patched.keySet().stream().anyMatch(patch -> patch.cancelsAgain(patched.get(patch)))) {
             return Optional.empty();
         }
+        if (patched.values().stream().anyMatch(Patch::mayHaveUnderflowed)) {
+            return Optional.empty();
+        }
         double[] squares = new double[leftCols];
         double[] cells = contract(tables, patched, squares, hasFallback);
         for (int i = 0; i < cells.length; i++) {
@@ -172,6 +200,8 @@ public final class Bilinear {
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
+        RowSizes leftSizes = new RowSizes(leftCols);
+        RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
@@ -183,12 +213,18 @@ public final class Bilinear {
                 inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
             };
             if (fromRows.containsKey(b)) {
-                pour(fromRows.get(b), sink);
+                pour(block, fromRows.get(b), sink);
                 continue;
             }
             GramTable table = unpatched.next();
             table.contract(first, block.second(), part != Part.WHOLE, sink);
-            if (hasFallback && table.exposesRounding(first, block.second())) {
+            if (!rounding.isExact()) {
+                boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
+                leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
+                rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
+            }
+            if (table.mayHaveVanished(first, block.second(), part != Part.WHOLE)
+                    || (hasFallback && table.exposesRounding(first, block.second()))) {
                 Arrays.fill(cells, Double.NaN);
             }
             if (sumOfSquares
@@ -198,7 +234,15 @@ public final class Bilinear {
                 }
             }
         }
+        double[] lefts = leftSizes.ofEachColumn();
+        double[] rights = rightSizes.ofEachColumn();
         for (int i = 0; i < cells.length; i++) {
+            double excess = switch (part) {
+                case WHOLE -> lefts[i / rightCols] + rights[i % rightCols];
+                case DIAGONAL -> lefts[i] + rights[i];
+                case TRACE -> leftSizes.ofAllColumns() + rightSizes.ofAllColumns();
+            };
+            inexact[i] += excess * Math.abs(cells[i]);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
@@ -215,11 +259,15 @@ public final class Bilinear {
         return cells;
     }
 
-    private void pour(Matrix cells, GramTable.CellSink sink) {
+    /** A zero is not believed under coefficients that could have kept the script's terms from vanishing. */
+    private void pour(Block block, Matrix cells, GramTable.CellSink sink) {
         for (int i = 0; i < cells.rows(); i++) {
             for (int j = 0; j < cells.cols(); j++) {
                 if (part == Part.WHOLE || i == j) {
-                    sink.add(i, j, cells.get(i, j), 0, false);
+                    boolean inDoubt = cells.get(i, j) == 0
+                            && block.first()[i].slopes() * block.second()[j].slopes()
+                                    > GramTable.LARGEST_HARMLESS_SCALE;
+                    sink.add(i, j, inDoubt ? Double.NaN : cells.get(i, j), 0, false);
                 }
             }
         }
@@ -235,7 +283,7 @@ public final class Bilinear {
             first = Coverage.union(first, second);
             second = first;
         }
-        return new Block(new Coverage(key, first, second), leftLines, rightLines, swapped);
+        return new Block(new Coverage(key, first, second), l, leftLines, r, rightLines, swapped);
     }
 
     /** On the diagonal, two terms that make different columns never meet, as with a lender's and a partner's. */

@@ -2,6 +2,7 @@ package org.larkspur.planner.linear;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
@@ -10,11 +11,15 @@ import org.larkspur.algebra.rows.RowExpr;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
+    /** Scaled up by less, what has vanished from a table is below 1e-290 in the script too. */
+    static final double LARGEST_HARMLESS_SCALE = 0x1p80;
+
     private final double[] cells;
     private final int width;
     private final Axis left;
     private final Axis right;
     private final boolean symmetric;
+    private final boolean weighted;
 
     public GramTable(Coverage coverage, MomentTable table) {
         // With no weight to underflow, a table of zeros is an empty cohort's.
@@ -25,6 +30,7 @@ public final class GramTable {
         this.left = Axis.of(coverage.left(), table.leftPivot());
         this.right = Axis.of(coverage.right(), table.rightPivot());
         this.symmetric = coverage.key().left().equals(coverage.key().right());
+        this.weighted = !coverage.key().weight().equals(RowExpr.ONE);
     }
 
     /** A cell that is out of range is treated as withheld, so whatever needs it is taken from the rows. */
@@ -95,6 +101,76 @@ public final class GramTable {
     boolean exposesRounding(LinearColumn[] first, LinearColumn[] second) {
         return Arrays.stream(first).anyMatch(left::cancels)
                 || Arrays.stream(second).anyMatch(right::cancels);
+    }
+
+    /**
+     * Whether two lines have only zeros between them in the table, which their coefficients or their other cells would scale
+     * up. The script scales first, so its terms need not have vanished.
+     */
+    boolean mayHaveVanished(LinearColumn[] first, LinearColumn[] second, boolean diagonal) {
+        double[] lefts = Arrays.stream(first)
+                .mapToDouble(line -> scaleOf(line, this::leftSum))
+                .toArray();
+        double[] rights = Arrays.stream(second)
+                .mapToDouble(line -> scaleOf(line, this::rightSum))
+                .toArray();
+        for (int i = 0; i < first.length; i++) {
+            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
+                if (lefts[i] * rights[j] > LARGEST_HARMLESS_SCALE && meetOnlyInZeros(first[i], second[j])) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Zero for a line whose columns are all zeros or constants, of which nothing can have vanished. */
+    private double scaleOf(LinearColumn line, IntToDoubleFunction sumOfColumn) {
+        double largest = 0;
+        for (int col : line.index()) {
+            largest = Math.max(largest, Math.abs(sumOfColumn.applyAsDouble(col)));
+        }
+        double slopes = line.slopes();
+        return largest == 0 || slopes == 0 ? 0 : Math.max(1, slopes) * (weighted ? Math.max(1, largest) : 1);
+    }
+
+    private boolean meetOnlyInZeros(LinearColumn one, LinearColumn other) {
+        return Arrays.stream(one.index())
+                .allMatch(row -> Arrays.stream(other.index())
+                        .allMatch(col -> cells[left.position[row] * width + right.position[col]] == 0));
+    }
+
+    /** @param first whether the lines are over the table's left atom */
+    RowSizes.Size[] sizesOf(LinearColumn[] lines, boolean first) {
+        Axis axis = first ? left : right;
+        IntToDoubleFunction sumOfColumn = first ? this::leftSum : this::rightSum;
+        RowSizes.Size[] sizes = new RowSizes.Size[lines.length];
+        double weight = cells[cells.length - 1];
+        for (int i = 0; i < lines.length; i++) {
+            LinearColumn line = lines[i];
+            double added = Math.abs(line.offset());
+            double mean = axis.offsetOf(line);
+            double spread = 0;
+            for (int e = 0; e < line.index().length; e++) {
+                int at = axis.position[line.index()[e]];
+                double beyondPivot = sumOfColumn.applyAsDouble(line.index()[e]) / weight;
+                added += line.mass()[e] * Math.abs(axis.pivot[at] + beyondPivot - line.shift()[e]);
+                mean += line.coef()[e] * beyondPivot;
+                // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
+                double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
+                spread += Math.abs(line.coef()[e] * deviation);
+            }
+            sizes[i] = new RowSizes.Size(added, mean, spread);
+        }
+        return sizes;
+    }
+
+    private double leftSum(int col) {
+        return cells[left.position[col] * width + right.ones()];
+    }
+
+    private double rightSum(int col) {
+        return cells[left.ones() * width + right.position[col]];
     }
 
     /** What a line's sum of squares would be if its parts did not cancel each other. */

@@ -9,7 +9,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
@@ -68,6 +72,29 @@ public final class HoistGram {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
+    /**
+     * Across sites, each side multiplies its own factors first. Two of the script's may vanish together, and here each meet a
+     * huge one instead. A missing cell does not break these bounds, since the script may have removed its row.
+     */
+    public Set<Bound> premisesAcrossSites(Fragment written, Bilinear bilinear, SiteGroups groups) {
+        Stream<List<RowExpr>> ofWeights = bilinear.needs().stream()
+                .map(need -> roundedFactors(need.key().weight(), traits))
+                .filter(factors -> factors.size() > 1);
+        Stream<List<RowExpr>> ofSum = Stream.of(written)
+                .filter(Fragment.Sums.class::isInstance)
+                .map(sums -> roundedFactors(sums.operands().getFirst(), traits).stream()
+                        .filter(factor ->
+                                factor.variesByRow() && !traits.of(factor).fitted())
+                        .toList())
+                .filter(factors -> factors.size() > 2);
+        return Stream.concat(ofWeights, ofSum)
+                .flatMap(List::stream)
+                .filter(factor -> factor.variesByRow() && groups.together(factor.datasets()))
+                .map(factor -> factor.map(UnaryOp.ABS).zip(BinaryOp.GREATER, RowExpr.constant(SafeRange.LARGEST)))
+                .map(isHuge -> new Bound(isHuge, 0))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
     /** The factors of a weight that are not masks. */
     static List<RowExpr> roundedFactors(RowExpr weight, RowMemo<RowTraits> traits) {
         return Factors.of(weight).stream()
@@ -113,6 +140,15 @@ public final class HoistGram {
                 .findFirst();
     }
 
+    /** As a weight it would add up to nothing, and its table would not tell how large the side's terms are in a row. */
+    private Optional<RowExpr> centredColumnBeside(RowExpr side, List<RowExpr> factors) {
+        return factors.stream()
+                .filter(factor -> !factor.equals(side))
+                .filter(factor ->
+                        forms.of(factor).filter(LinearForm::isShiftedColumn).isPresent())
+                .findFirst();
+    }
+
     /** The column sums of {@code a * b} are the diagonal of {@code t(a) %*% b}. */
     private Optional<Bilinear> sums(Cohort cohort, RowExpr summed, Bilinear.Part part) {
         List<RowExpr> factors = new ArrayList<>(Factors.of(summed));
@@ -126,7 +162,9 @@ public final class HoistGram {
         if (sides.isEmpty()) {
             sides.addAll(twoColumnsAmong(factors));
         } else if (sides.size() == 1 && summed.cols() == 1) {
-            columnMetBy(sides.getFirst(), factors).ifPresent(sides::add);
+            columnMetBy(sides.getFirst(), factors)
+                    .or(() -> centredColumnBeside(sides.getFirst(), factors))
+                    .ifPresent(sides::add);
         }
         int cols = summed.cols();
         if (sides.size() < 2) {

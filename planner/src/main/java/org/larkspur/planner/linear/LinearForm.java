@@ -52,6 +52,14 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
                 && terms.values().stream().flatMap(Arrays::stream).allMatch(LinearColumn::isUnscaled);
     }
 
+    /** Whether it is one column of one atom, with a constant taken off. */
+    boolean isShiftedColumn() {
+        return cols == 1
+                && terms.size() == 1
+                && terms.keySet().stream().allMatch(term -> term.weights().isEmpty())
+                && terms.values().stream().allMatch(lines -> lines[0].shift().length == 1 && lines[0].shift()[0] != 0);
+    }
+
     /** Whether some column of it is made of several columns of its atoms. */
     boolean combinesColumns() {
         return IntStream.range(0, cols)

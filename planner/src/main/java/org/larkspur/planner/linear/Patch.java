@@ -11,6 +11,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Products;
 import org.larkspur.planner.rewrite.RowMemo;
@@ -25,6 +26,7 @@ public final class Patch {
     private final RowExpr weight;
     private final Side wide;
     private final Side narrow;
+    private final boolean hasOneAtom;
     private final boolean firstIsWide;
     private final Optional<Matrix> afterwards;
     private final Fragment fragment;
@@ -32,6 +34,7 @@ public final class Patch {
     Patch(int block, TableKey key, LinearColumn[] first, LinearColumn[] second) {
         this.block = block;
         this.weight = key.weight();
+        this.hasOneAtom = key.isMargin() || key.left().equals(key.right());
         this.firstIsWide = first.length == second.length
                 ? first[0].index().length <= second[0].index().length
                 : first.length > second.length;
@@ -62,14 +65,19 @@ public final class Patch {
 
     /**
      * The weight is a product of the script's factors, which may underflow where a huge cell would have made up for it. A
-     * table shows that, but a pass does not.
+     * table shows that, but a pass does not. Between two atoms even a single factor may have changed sides.
      */
     public Stream<Bound> premises(RowMemo<RowTraits> traits) {
-        return HoistGram.roundedFactors(weight, traits).size() < 2
+        return HoistGram.roundedFactors(weight, traits).size() < (hasOneAtom ? 2 : 1)
                 ? Stream.empty()
                 : Stream.of(wide.columns, narrow.columns)
                         .filter(RowExpr::variesByRow)
                         .map(columns -> new Bound(columns, SafeRange.LARGEST));
+    }
+
+    /** The coefficients are yet to be applied to a patch's value, and may scale up what is left of terms that underflowed. */
+    static boolean mayHaveUnderflowed(Matrix value) {
+        return Arrays.stream(value.values()).anyMatch(cell -> cell != 0 && Math.abs(cell) < MomentTable.SMALLEST_CELL);
     }
 
     /** Whether the last step loses over a digit of the cells on the diagonal. A kept X'X may have lost five already. */

@@ -19,6 +19,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.language.Demand;
+import org.larkspur.language.Rounding;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
@@ -34,24 +35,28 @@ public final class SplitTerms {
     /** A term below this share of the largest loses digits that matter when a row adds the two. */
     private static final double SMALL = 0x1p-16;
 
+    private static final double LARGEST_SURE_INTEGER = 0x1p44;
+
     private record Term(RowExpr value, double sign) {}
 
     private final Demand whole;
+    private final Rounding rounding;
     private final List<Part> parts = new ArrayList<>();
 
-    private SplitTerms(Demand whole) {
+    private SplitTerms(Demand whole, Rounding rounding) {
         this.whole = whole;
+        this.rounding = rounding;
     }
 
     /** Demands that settle this one between them, or none if it is no such sum. */
-    public static List<Demand> of(Demand demand, SiteGroups groups) {
+    public static List<Demand> of(Demand demand, SiteGroups groups, Rounding rounding) {
         Fragment fragment = demand.fragment();
         if (fragment instanceof Fragment.Extremes) {
             return List.of();
         }
         List<RowExpr> operands = fragment.operands();
         List<Term> lefts = termsOf(operands.size() == 2 ? operands.getFirst() : RowExpr.ONE, groups, MOST_DEPTH);
-        SplitTerms split = new SplitTerms(demand);
+        SplitTerms split = new SplitTerms(demand, rounding);
         for (Term right : termsOf(operands.getLast(), groups, MOST_DEPTH)) {
             for (Term left : lefts) {
                 List<RowExpr> own = operands.size() == 2 ? List.of(left.value, right.value) : List.of(right.value);
@@ -117,8 +122,10 @@ public final class SplitTerms {
         for (int cell = 0; cell < cells.length; cell++) {
             CompensatedSum sum = new CompensatedSum();
             int notFinite = 0;
+            double[] terms = new double[parts.size()];
             for (int i = 0; i < parts.size(); i++) {
                 sum.add(parts.get(i).sign * values.get(i)[cell]);
+                terms[i] = values.get(i)[cell];
                 notFinite += Double.isFinite(values.get(i)[cell]) ? 0 : 1;
             }
             // Infinities do not distribute: (1 - 2) * Inf is not Inf - Inf.
@@ -129,9 +136,9 @@ public final class SplitTerms {
                         "Replace missing values, and take smaller steps."));
                 return;
             }
-            cells[cell] = sum.value();
+            cells[cell] = rounded(rounding, sum.value(), terms);
         }
-        if (leavesOnlySmallTerms(values)) {
+        if (leavesOnlySmallTerms(values) || takesOffWhatItAdded(values)) {
             whole.refuse(new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE,
                     "the large terms of this aggregate cancel, and would have rounded the others away in each row",
@@ -139,6 +146,25 @@ public final class SplitTerms {
             return;
         }
         whole.supply(new Matrix(rows, cols, cells));
+    }
+
+    /** A sum of aggregates under a run's rounding. Equal ones are perturbed alike, though their rows need not have been equal. */
+    public static double rounded(Rounding rounding, double sum, double[] terms) {
+        double mass = Arrays.stream(terms).map(Math::abs).sum();
+        return areExact(terms) || !SafeRange.cancels(sum, mass) ? sum : rounding.disturb(sum, mass);
+    }
+
+    private static boolean areExact(double[] sums) {
+        return Arrays.stream(sums).allMatch(sum -> sum % 1 == 0 && Math.abs(sum) < LARGEST_SURE_INTEGER);
+    }
+
+    /** Such a term has rounded the others in each row. Its sum does not tell its size, since its own rows may cancel. */
+    private boolean takesOffWhatItAdded(List<double[]> values) {
+        return parts.size() > 2
+                && !values.stream().allMatch(SplitTerms::areExact)
+                && parts.stream()
+                        .anyMatch(one -> parts.stream()
+                                .anyMatch(other -> one.sign != other.sign && one.fragment.equals(other.fragment)));
     }
 
     /** Equal sums are perturbed alike, so the accuracy check does not see what is lost beside two that cancel exactly. */

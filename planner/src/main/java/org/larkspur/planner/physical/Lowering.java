@@ -35,6 +35,7 @@ public final class Lowering {
     final SiteGroups groups;
     final RowMemo<RowTraits> traits = RowTraits.memo();
     final RewriteRules rules;
+    private final Rounding rounding;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
@@ -45,6 +46,7 @@ public final class Lowering {
     public Lowering(SiteGroups groups, Rounding rounding) {
         this.groups = groups;
         this.rules = new RewriteRules(traits, groups, rounding);
+        this.rounding = rounding;
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }
@@ -56,7 +58,7 @@ public final class Lowering {
                     Fragment written = demand.fragment();
                     List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
-                            : SplitTerms.of(demand, groups);
+                            : SplitTerms.of(demand, groups, rounding);
                     if (terms.isEmpty()) {
                         return Stream.of(demand);
                     }
@@ -75,10 +77,12 @@ public final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
-        // Across sites there is no other way to compute it, and so nothing to fall back on.
-        Set<Bound> ofWeights =
-                bilinear.filter(_ -> !pieces.isEmpty()).map(hoistGram::premises).orElse(Set.of());
-        if (!ofWeights.isEmpty() && !stages.contains(Stage.LOGICAL)) {
+        Set<Bound> ofWeights = bilinear.map(found -> pieces.isEmpty()
+                        ? hoistGram.premisesAcrossSites(fragment, found, groups)
+                        : hoistGram.premises(found))
+                .orElse(Set.of());
+        // Across sites there is no other way to compute it, so there the router refuses it.
+        if (!ofWeights.isEmpty() && !pieces.isEmpty() && !stages.contains(Stage.LOGICAL)) {
             return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
         }
         premises.addAll(ofWeights);

@@ -163,10 +163,7 @@ public sealed interface PlanNode {
 
     /** Why a guard's input may fail. */
     enum Risk {
-        /**
-         * The gate judges each side of a product, so it may refuse with rewritten operands what it would pass as written.
-         * Or their product has left the safe range.
-         */
+        /** The gate judges each side of a product, so it may refuse with rewritten operands what it would pass as written. */
         RESHAPED_OPERANDS,
         /** A table for the centre is refused, lacks a cell, or loses too many digits. */
         TABLES,

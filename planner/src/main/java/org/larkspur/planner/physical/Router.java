@@ -50,6 +50,10 @@ public final class Router {
         if (!aggregate.isLegal()) {
             return new Result(aggregate, new Refuse(lowering.crossSiteRows(List.of(aggregate))));
         }
+        if (!aggregate.premises().isEmpty() && !stages.contains(Stage.LOGICAL)) {
+            return new Result(
+                    aggregate, new Refuse(Failure.lackOfDigits(List.of()).reason()));
+        }
         PlanNode node = switch (aggregate.allows(GramPlace.SCAN) ? decision.place() : GramPlace.CENTRE) {
             case CENTRE -> aggregate.allows(GramPlace.CENTRE) ? atCentre(aggregate, decision) : scan(aggregate);
             case SITES -> atSites(aggregate);
@@ -164,7 +168,8 @@ public final class Router {
     private void assume(Stage stage, Bound bound, Cohort rows, Aggregate aggregate, List<Premise> premises) {
         // Rows that the script has removed are nobody's concern. Those that a mask has only zeroed still are.
         boolean removesRows = !aggregate.written().cohort().filters().isEmpty();
-        Fragment count = bound.count(removesRows ? rows : Cohort.allOf(rows.base()));
+        boolean onlyThose = removesRows && groups.localize(bound.count(rows)).isPresent();
+        Fragment count = bound.count(onlyThose ? rows : Cohort.allOf(rows.base()));
         Fragment sent = rewrite(Stage.FUSION, count, aggregate, premises);
         premises.add(new Premise(stage, bound, combine(pass(sent))));
     }

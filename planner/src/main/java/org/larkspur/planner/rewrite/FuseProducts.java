@@ -20,7 +20,7 @@ import org.larkspur.language.Rounding;
  * Turns {@code X %*% a + c * (X %*% b)} into {@code X %*% (a + c * b)}. A score that a loop updates in this way is then
  * one product however many iterations made it, and need not exist between passes at all.
  *
- * <p>The result equals the script's up to rounding if X is finite and nothing overflows: with an infinite cell, the two
+ * <p>The result equals the script's up to rounding if X is finite and nothing underflows or overflows: with an infinite cell, the two
  * products may be Inf and -Inf, whose sum is NaN, where the fused product is infinite. The sites confirm that ({@link
  * #premises}). Coefficients that leave the safe range or cancel each other are not fused.
  *
@@ -30,6 +30,11 @@ import org.larkspur.language.Rounding;
  * <p>A fused score that is zero may have lost its sign, so a step that divides by one is left as written.
  */
 public final class FuseProducts implements Rule {
+    /** The product of such a cell and such a coefficient keeps all its digits. */
+    private static final double SMALLEST_CELL = 0x1p-400;
+
+    private static final double SMALLEST_COEFFICIENT = 0x1p-600;
+
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
     private final Rounding rounding;
 
@@ -47,7 +52,10 @@ public final class FuseProducts implements Rule {
     public Set<Bound> premises(Fragment fragment) {
         Set<Bound> bounds = new LinkedHashSet<>();
         for (RowExpr operand : fragment.operands()) {
-            nodes.of(operand).regrouped.forEach(value -> bounds.add(new Bound(value, SafeRange.LARGEST)));
+            for (RowExpr value : nodes.of(operand).regrouped) {
+                bounds.add(new Bound(value, SafeRange.LARGEST));
+                bounds.add(Bound.awayFromZero(value, SMALLEST_CELL));
+            }
         }
         return bounds;
     }
@@ -100,7 +108,9 @@ public final class FuseProducts implements Rule {
         }
 
         boolean isInSafeRange() {
-            return IntStream.range(0, factor.cols()).allMatch(col -> SafeRange.contains(mass(col)));
+            return IntStream.range(0, factor.cols()).allMatch(col -> SafeRange.contains(mass(col)))
+                    && Arrays.stream(factor.values())
+                            .allMatch(cell -> cell == 0 || Math.abs(cell) >= SMALLEST_COEFFICIENT);
         }
 
         boolean isRemnant() {

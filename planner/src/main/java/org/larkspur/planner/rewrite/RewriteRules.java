@@ -19,7 +19,7 @@ public final class RewriteRules {
     public RewriteRules(RowMemo<RowTraits> traits, SiteGroups groups, Rounding rounding) {
         this.groups = groups;
         rules.put(Stage.LOGICAL, List.of(new PushFilter(traits, groups)));
-        rules.put(Stage.SCAN, List.of(new MoveWeights(), new ScaleEachPart()));
+        rules.put(Stage.SCAN, List.of(new ScaleEachPart()));
         rules.put(Stage.FUSION, List.of(new FuseProducts(rounding)));
     }
 

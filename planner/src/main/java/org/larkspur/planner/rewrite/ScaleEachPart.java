@@ -17,6 +17,9 @@ import org.larkspur.algebra.rows.RowOp;
  * Every cell goes through the same operations as before.
  */
 public final class ScaleEachPart implements Rule {
+    /** The sites stack nothing narrower. */
+    private static final int FEWEST_COLUMNS = 8;
+
     private static final int MOST_PARTS = 64;
     private static final Set<BinaryOp> AFFINE =
             Set.of(BinaryOp.ADD, BinaryOp.SUBTRACT, BinaryOp.MULTIPLY, BinaryOp.DIVIDE);
@@ -51,8 +54,7 @@ public final class ScaleEachPart implements Rule {
 
     private static List<RowExpr> partsOf(List<Form> joined) {
         boolean pays = joined.stream()
-                .anyMatch(part ->
-                        !part.parts.isEmpty() || (part.inPlace && part.expr.cols() >= MoveWeights.FEWEST_COLUMNS));
+                .anyMatch(part -> !part.parts.isEmpty() || (part.inPlace && part.expr.cols() >= FEWEST_COLUMNS));
         List<RowExpr> parts = joined.stream()
                 .flatMap(part -> part.parts.isEmpty() ? Stream.of(part.expr) : part.parts.stream())
                 .toList();

@@ -31,12 +31,17 @@ final class ZeroSigns {
         return step.op() instanceof RowOp.Binary(BinaryOp function)
                 && switch (function) {
                     case DIVIDE, INTEGER_DIVIDE -> input == 1;
-                    case POWER -> input == 0 && !Poles.isConstant(step.input(1), exponent -> exponent >= 0);
+                    case POWER -> input == 0 && !isNeverNegative(step.input(1));
                     default -> false;
                 };
     }
 
     private static boolean tellsApart(DoubleUnaryOperator function) {
         return Double.compare(function.applyAsDouble(0.0), function.applyAsDouble(-0.0)) != 0;
+    }
+
+    private static boolean isNeverNegative(RowExpr exponent) {
+        return exponent.op() instanceof RowOp.Constant(Matrix row)
+                && Arrays.stream(row.values()).allMatch(cell -> cell >= 0);
     }
 }

@@ -166,7 +166,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
             double[] leftRow = reader.left(row);
             double[] rightRow = shape.symmetric() ? leftRow : reader.right(row);
             seenWeights.add(weight);
-            if (Math.abs(weight) < Double.MIN_NORMAL) {
+            if (Math.abs(weight) < SafeRange.SMALLEST) {
                 overflowHugeCells(leftRow);
                 overflowHugeCells(rightRow);
             }
@@ -188,8 +188,8 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
         }
 
         /**
-         * A weight is the product of the script's factors, and may have underflowed where their product with a huge cell
-         * would not. As an infinity, such a cell spoils its sums, which are then taken from the rows as written.
+         * A tiny weight may underflow, by itself or with one cell, in only one of the orders in which it can meet a huge
+         * cell. As an infinity, such a cell spoils its sums, which are then taken from the rows as written.
          */
         private static void overflowHugeCells(double[] row) {
             for (int col = 0; col < row.length; col++) {

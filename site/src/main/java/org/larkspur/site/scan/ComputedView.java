@@ -47,9 +47,7 @@ record ComputedView(RowExpr base, ColumnView view) {
             replaced.put(
                     node, node.with(node.inputs().stream().map(replaced::get).toList()));
         }
-        return ColumnView.of(replaced.get(expr))
-                .filter(ColumnView::exactShifts)
-                .map(view -> new ComputedView(base, view));
+        return ColumnView.of(replaced.get(expr)).filter(ColumnView::exact).map(view -> new ComputedView(base, view));
     }
 
     private static boolean mayBeViewOfInputs(RowExpr node) {

@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.dense.CompensatedSum;
@@ -13,6 +14,9 @@ import org.larkspur.kernels.scan.VectorFunctions;
  */
 final class FoldedProduct {
     private static final double MOST_CANCELLATION = 1 << 10;
+
+    /** In a smaller one, a cell may have underflowed under its scale alone, or only under the folded weight. */
+    private static final double SMALLEST_SCORE = 0x1p-600;
 
     private final FoldedView folded;
     private final double[] coefficients;
@@ -53,7 +57,8 @@ final class FoldedProduct {
                         && !whole.table().equals(table)
                 ? table
                 : null;
-        leastAccurateScore = largestShift / MOST_CANCELLATION;
+        boolean mayUnderflow = view.rescaled() && Arrays.stream(weights).anyMatch(weight -> weight != 0);
+        leastAccurateScore = Math.max(largestShift / MOST_CANCELLATION, mayUnderflow ? SMALLEST_SCORE : 0);
     }
 
     /** One for each of the panel's columns. Read them only. */

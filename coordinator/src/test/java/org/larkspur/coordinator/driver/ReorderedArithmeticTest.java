@@ -1,0 +1,182 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.testing.KnownIssue;
+
+/** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
+class ReorderedArithmeticTest {
+    private static final List<Map<String, String>> PLANS = List.of(
+            Map.of(), Map.of("gram", "centre"), Map.of("gram", "sites"), Map.of("gram", "scan", "rows", "fuse"));
+
+    private final Random random = new Random(7);
+    private final MemoryConsortium consortium =
+            new MemoryConsortium().atLenders("X", table(8, (_, _) -> random.nextGaussian()));
+    private final Scripts scripts = new Scripts(consortium, "X = read('X')\n");
+
+    @Test
+    void zeroTimesAMissingCellIsMissing() throws InterruptedException {
+        consortium.atLenders("sparse", table(1, (row, _) -> row % 4 == 0 ? Double.NaN : random.nextGaussian()));
+
+        assertRightOrRefused("""
+                left = cbind(X, read('sparse')); B = 1
+                for (i in 1:40) B = sum(left * cbind(X / (2 + abs(B)), matrix(0, nrow(X), 1))) / 1000
+                """);
+    }
+
+    @Test
+    void aWeightedMatrixThatUnderflowsStaysZero() throws InterruptedException {
+        assertRightOrRefused("""
+                tiny = exp(X / 8 - 400); huge = exp(X %*% matrix(0.02, 8, 1) + 680)
+                B = t(tiny * exp(X[, 2] / 8 - 400)) %*% huge
+                """);
+    }
+
+    @Test
+    void aRunningProductThatUnderflowsStaysZero() throws InterruptedException {
+        consortium.atLenders(
+                "odds", table(1, (row, _) -> Math.exp((row < ROWS / 2 ? -3 : 3) + random.nextGaussian() / 50)));
+
+        assertRightOrRefused("B = prod(read('odds'))");
+    }
+
+    @Test
+    void aLargeColumnRoundsThePartnersEvenIfItIsTakenOffAgain() throws InterruptedException {
+        consortium
+                .atLenders("opened", table(1, (_, _) -> 1.6e12 + random.nextInt(20)))
+                .atPartner("lag", table(1, (_, _) -> 1 + random.nextDouble()))
+                .optingIn();
+
+        assertRightOrRefused("opened = read('opened'); closed = opened + read('lag'); B = var(closed - opened)");
+    }
+
+    @Test
+    void twoSitesSumsThatCancelDoNotHideTheRowsDifferences() throws InterruptedException {
+        Matrix owed = table(1, (_, _) -> 20_000 + random.nextInt(1_000_000) / 100.0);
+        consortium
+                .atLenders("owed", owed)
+                .atPartner("filed", table(2, (row, col) -> col == 0 ? owed.get(row, 0) * 1.3 / 1.3 : row % 7));
+
+        assertRightOrRefused("B = sum(max(read('filed') %*% matrix('1 0', 2, 1), 0) - read('owed'))");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(cbind(x, gaps) * cbind(z, zeros))",
+                "sum(cbind(z, zeros) * cbind(x, gaps))",
+                "sum(colSums(cbind(z, gaps) * cbind(x, zeros)))",
+                "sum((cbind(zeros, zeros) * gaps + cbind(x, z)) * cbind(z, x))"
+            })
+    void zeroTimesAMissingCellIsMissingAcrossSites(String sum) throws InterruptedException {
+        assertRightOrRefused(withPartner() + "zeros = matrix(0, nrow(X), 1); B = " + sum);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cov(opened + z - opened, x)",
+                "cov(opened + z, x)",
+                "cov(x, z + opened)",
+                "var(opened + z)",
+                "cor(cbind(opened + z - opened, x))",
+                "sd(cbind(opened, z) %*% matrix('1 0.3', 2, 1) - opened)",
+                "cov(cbind(opened, z) %*% matrix('1 0.3', 2, 1) - opened, x)",
+                "var(rowSums(cbind(opened, z, -opened)))",
+                "cov((x * 1e12 + z) - x * 1e12, X[, 2])",
+                "sum(cbind(opened, z, -opened))",
+                "sum(cbind(x * 1e12, z, -x * 1e12))",
+                "sum(cbind(opened + 0.1, z - 1.6e12))",
+                "sum(cbind(opened, z, -opened) * x)",
+                "sum(tanh(X %*% matrix(0.1, 8, 1)) * 1e12 + z - tanh(X %*% matrix(0.1, 8, 1)) * 1e12)",
+                "var(cbind(opened, x) %*% matrix('1 0.3', 2, 1) - cbind(opened, x) %*% matrix('1 0.1', 2, 1))",
+                "var(cbind(opened, x) %*% matrix('1 0.3', 2, 1) - opened)",
+                "var(read('both') %*% matrix('1 0.3', 2, 1) - read('both')[, 1])",
+                "var(read('both') %*% matrix('1 0.3', 2, 1) - read('both') %*% matrix('1 0.1', 2, 1))"
+            })
+    void theRoundingOfALargeTermIsNotLeftOut(String value) throws InterruptedException {
+        assertRightOrRefused(withPartner() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "var(x + z - x)",
+                "cov(x + 2020 + z, x)",
+                "cov(x + z - x, X[, 2])",
+                "sum(x * z * X[, 2])",
+                "sum(x > 0 & z > 1.5) + sum((tanh(X %*% matrix(1, 8, 1)) < 2) - (z > 0))",
+                "prod(1 + x / 100)",
+                "prod(x > 0) + prod(sigmoid(x) / 9) + prod(sigmoid(x) * (x > 0)) + 1 / prod(3 + abs(x)) + 1"
+            })
+    void ordinaryScriptsOfTheseKindsComplete(String value) throws InterruptedException {
+        scripts.assertRight(withPartner() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(exp(x / 8 - 570) * exp(z - 230) * exp(X[, 2] / 8 + 570))",
+                "t(exp(X / 8 - 570) * exp(z - 230)) %*% exp(X[, 2] / 8 + 570)",
+                "t(exp(X / 8 - 400) * exp(x / 8 - 400)) %*% exp(X[, 2] / 8 + 680)",
+                "t(cbind(exp(X / 8 - 400), z) * exp(x / 8 - 400)) %*% exp(X[, 2] / 8 + 680)",
+                "t(cbind(ifelse(x > 0, 1e-170, X[, 2] > 0) * 1e50, zeros)) %*% (ifelse(x > 0, 1e-170, X[, 2] < 0) * 1e50)",
+                "t(ifelse(x > 0, 1e-290, X[, 2] > 0) * 1e-50 * 1e50) %*% ifelse(x > 0, 1e150, X[, 2] < 0)",
+                "mean(1e300 * (1e9 * (tiny %*% (w * 1e-20) * 1e20 + tiny %*% w)))",
+                "prod(exp(x / 50 + ifelse(read('early'), 3, -3)))",
+                "prod(ifelse(read('early'), 9 + x, x > 0))"
+            })
+    void whatLeavesTheRangeInOnlyOneOrderIsNotBroughtBack(String value) throws InterruptedException {
+        consortium.atLenders("early", table(1, (row, _) -> row < ROWS / 2 ? 1 : 0));
+
+        assertRightOrRefused(withPartner() + """
+                zeros = 0 * x; tiny = exp(X / 8 - 710); w = matrix(0.3, 8, 1)
+                for (i in 1:3) B = i * """ + value);
+    }
+
+    @Test
+    @KnownIssue("R9: a cell below 1e-290, all of whose terms vanish in a table of moments, is taken for zero")
+    void aMildScaleKeepsTermsFromVanishing() throws InterruptedException {
+        assertRightOrRefused(withPartner() + """
+                a = ifelse(x > 0, 1e-165, X[, 2] > 0); b = ifelse(x > 0, 1e-165, X[, 2] < 0)
+                for (i in 1:3) B = t(a * 1e10) %*% (b * 1e10 * i) * 1e300
+                """);
+    }
+
+    private String withPartner() {
+        Matrix opened = table(1, (_, _) -> 1.6e12 + random.nextInt(20));
+        consortium
+                .atLenders("opened", opened)
+                .atLenders("both", table(2, (row, col) -> col == 0 ? opened.get(row, 0) : random.nextGaussian()))
+                .atLenders("gaps", table(1, (row, _) -> row % 4 == 0 ? Double.NaN : random.nextGaussian()))
+                .atPartner("z", table(1, (_, _) -> 1 + random.nextDouble()))
+                .optingIn();
+        return "x = X[, 1]; opened = read('opened'); gaps = read('gaps'); z = read('z')\n";
+    }
+
+    private void assertRightOrRefused(String script) throws InterruptedException {
+        Matrix pooled = scripts.pooled(script);
+        for (Map<String, String> plan : PLANS) {
+            try {
+                Matrix federated = scripts.run(script, new RunOptions(RunOptions.DEFAULT_TOLERANCE, plan));
+                assertThat(RelativeError.of(pooled, federated))
+                        .as("%s under %s gave %s for %s", script, plan, federated.get(0, 0), pooled.get(0, 0))
+                        .isLessThanOrEqualTo(RunOptions.DEFAULT_TOLERANCE);
+            } catch (LarkspurException refusal) {
+                assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
+            }
+        }
+    }
+}

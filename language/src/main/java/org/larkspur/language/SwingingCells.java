@@ -1,0 +1,77 @@
+package org.larkspur.language;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.larkspur.algebra.Matrix;
+
+/**
+ * {@link Waypoints} for each single cell that keeps swinging up and down in a loop, as a chaotic one does. Beside larger cells,
+ * or many others, it would not show in its matrix's. Chaos takes dozens of swings to bring a last place into view, so a cell
+ * can be picked out before the runs part.
+ */
+public final class SwingingCells {
+    /** A swing is a turn back by this share of the cell's size. */
+    private static final double LEAST_SWING = 0.05;
+
+    private static final int SWINGS = 16;
+
+    /** A change below this share of the matrix's largest cell may be all rounding, which swings too. */
+    private static final double LEAST_SHARE = 0x1p-40;
+
+    private static final int MOST_CELLS = 1 << 16;
+    private static final int MOST_OPERATIONS = 1 << 12;
+
+    /** An operation that is in no loop takes no room for its cells. */
+    private static final int TURNS_UNWATCHED = 4;
+
+    private record Operation(int line, String operator, int cells) {}
+
+    private static final class Cells {
+        private int turns;
+        private double[] last;
+
+        /** How many each cell has had, with the sign of the last. */
+        private byte[] swings;
+    }
+
+    private final Map<Operation, Cells> operations = new HashMap<>();
+    private final Waypoints waypoints = new Waypoints();
+    private int watched;
+
+    public void note(int line, String operator, Matrix value) {
+        double[] cells = value.values();
+        Operation operation = new Operation(line, operator, cells.length);
+        if (operations.size() == MOST_OPERATIONS && !operations.containsKey(operation)) {
+            return;
+        }
+        Cells its = operations.computeIfAbsent(operation, _ -> new Cells());
+        if (its.last == null) {
+            if (++its.turns > TURNS_UNWATCHED && cells.length <= MOST_CELLS - watched) {
+                watched += cells.length;
+                its.last = cells.clone();
+                its.swings = new byte[cells.length];
+            }
+            return;
+        }
+        double largest = 0;
+        for (double cell : cells) {
+            largest = Double.isFinite(cell) ? Math.max(largest, Math.abs(cell)) : largest;
+        }
+        for (int i = 0; i < cells.length; i++) {
+            int swings = Math.abs(its.swings[i]);
+            double step = cells[i] - its.last[i];
+            if (swings == SWINGS) {
+                waypoints.note(line, operator, value, i);
+            } else if (step * its.swings[i] <= 0
+                    && Math.abs(step) > Math.max(LEAST_SWING * Math.abs(cells[i]), LEAST_SHARE * largest)) {
+                its.swings[i] = (byte) (step > 0 ? swings + 1 : -swings - 1);
+            }
+            its.last[i] = cells[i];
+        }
+    }
+
+    /** Whether in some cell the other run has been far from anywhere that this one was. */
+    public boolean wereLeftBy(SwingingCells other) {
+        return waypoints.wereLeftBy(other.waypoints);
+    }
+}

@@ -1,0 +1,61 @@
+package org.larkspur.planner.linear;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * For each column of one side of a {@link Bilinear}: how many times larger what the script adds up in a row is than the result.
+ * The script rounds each row at the larger size, and differently in each. An error in a coefficient cannot stand for that,
+ * since it is the same in every row and centring takes it off.
+ */
+final class RowSizes {
+    /** A perturbed run then keeps no digit. */
+    private static final double MOST_EXCESS = 0x1p52;
+
+    /**
+     * One term's part in a column, in a typical row.
+     *
+     * @param added the magnitudes of all that went into it, even if it has been taken off again
+     * @param spread roughly how far it is from its mean
+     */
+    record Size(double added, double mean, double spread) {}
+
+    private final int cols;
+    private final Map<Term, Size[]> terms = new LinkedHashMap<>();
+
+    RowSizes(int cols) {
+        this.cols = cols;
+    }
+
+    /** A term may be in several tables. The one with its squares knows its spread best. */
+    void add(Term term, Size[] sizes, boolean fromSquares) {
+        if (fromSquares || !terms.containsKey(term)) {
+            terms.put(term, sizes);
+        }
+    }
+
+    double[] ofEachColumn() {
+        return IntStream.range(0, cols).mapToDouble(col -> excess(col, col + 1)).toArray();
+    }
+
+    double ofAllColumns() {
+        return excess(0, cols);
+    }
+
+    private double excess(int from, int to) {
+        double added = 0;
+        double left = 0;
+        for (int col = from; col < to; col++) {
+            double mean = 0;
+            for (Size[] sizes : terms.values()) {
+                added += sizes[col].added;
+                left += sizes[col].spread;
+                mean += sizes[col].mean;
+            }
+            left += Math.abs(mean);
+        }
+        double excess = added / left;
+        return Double.isNaN(excess) ? 0 : Math.min(excess, MOST_EXCESS);
+    }
+}
