@@ -91,6 +91,10 @@ final class NoisyAggregates {
         return values.length > 1 && Arrays.stream(values).allMatch(cell -> Math.abs(cell) == Math.abs(values[0]));
     }
 
+    boolean hasZerosOf(NoisyAggregates other) {
+        return zeros.equals(other.zeros);
+    }
+
     boolean hasZeros() {
         return !zeros.isEmpty();
     }

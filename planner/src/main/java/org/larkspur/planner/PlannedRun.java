@@ -18,6 +18,7 @@ import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.Lowering;
+import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.Stage;
 
 /** One execution of a script under a plan, seen from outside as a series of round trips. */
@@ -78,6 +79,10 @@ public final class PlannedRun {
     public Optional<Forcing> answer(List<Reply> replies) {
         Optional<Stage> failed = premises.answer(replies.subList(aggregates().size(), replies.size()));
         if (failed.isPresent()) {
+            // Only a product across sites keeps its premises once their stage is given up.
+            if (!plan().forcing().stages().contains(failed.get())) {
+                throw PlanNode.Failure.lackOfDigits(List.of()).reason();
+            }
             return failed.map(replanner::restartWithout);
         }
         int first = 0;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
@@ -96,6 +97,7 @@ class ReorderedArithmeticTest {
                 "cov(cbind(opened, z) %*% matrix('1 0.3', 2, 1) - opened, x)",
                 "var(rowSums(cbind(opened, z, -opened)))",
                 "cov((x * 1e12 + z) - x * 1e12, X[, 2])",
+                "sum(read('signs') * (cbind(opened, z) %*% matrix('1 0.3', 2, 1) - opened))",
                 "sum(cbind(opened, z, -opened))",
                 "sum(cbind(x * 1e12, z, -x * 1e12))",
                 "sum(cbind(opened + 0.1, z - 1.6e12))",
@@ -146,6 +148,53 @@ class ReorderedArithmeticTest {
                 for (i in 1:3) B = i * """ + value);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1.6e12, 1", "1e9, 0.9999"})
+    void aLargeColumnRoundsAScoreEvenIfItsCoefficientCancels(double level, double takenOff)
+            throws InterruptedException {
+        consortium.atLenders("W", table(3, (_, col) -> col == 0 ? level + random.nextInt(20) : random.nextGaussian()));
+
+        assertRightOrRefused("W = read('W'); s = W %*% matrix(1, 3, 1) - W %*% matrix('" + takenOff
+                + " 0.3 0.2', 3, 1)\n" + "B = max(s) - min(s)");
+    }
+
+    @Test
+    void aCarriedScoreWhoseCoefficientsReturnToZeroCompletes() throws InterruptedException {
+        scripts.assertRight("""
+                B = matrix(0.1, 8, 1); s = X %*% B; y = X[, 1] + X[, 2] > 0
+                for (i in 1:20) {
+                  v = B - t(X) %*% (sigmoid(s) - y) / nrow(X); v = sign(v) * max(abs(v) - 0.03, 0)
+                  s = s + X %*% (v - B); B = v
+                }
+                """);
+    }
+
+    @Test
+    void threeFactorsAcrossSitesOutliveAnotherAggregatesPremise() throws InterruptedException {
+        scripts.assertRight(withPartner() + """
+                unsound = t(X * (x > 0)) %*% ifelse(x > 0, X[, 2], 0 / 0)
+                B = sum(x * z * X[, 2]) + sum(is.na(unsound))
+                """);
+    }
+
+    /** Under balanced class weights, the intercept's first gradient is zero but for rounding. */
+    @Test
+    void aFirstGradientThatIsOnlyRoundingDoesNotDoubleTheRoundTrips() throws InterruptedException {
+        scripts.assertRight("""
+                y = X[, 1] + X[, 2] > 1.5; X = cbind(X[, 2:8], matrix(1, nrow(X), 1)); B = matrix(0, 8, 1)
+                weight = ifelse(y == 1, 0.5 / mean(y), 0.5 / (1 - mean(y)))
+                for (i in 1:20) B = B - 0.1 * (t(X * weight) %*% (sigmoid(X %*% B) - y)) / sum(weight)
+                """);
+
+        assertThat(consortium.roundTrips).isLessThan(26);
+    }
+
+    @Test
+    @KnownIssue("R10: a term of huge whole numbers whose sum is exactly 0 is not seen to have rounded the other site's")
+    void aBalancedTermOfWholeNumbersRoundsThePartners() throws InterruptedException {
+        assertRightOrRefused(withPartner() + "B = sum(read('signs') * 1e12 + z)");
+    }
+
     @Test
     @KnownIssue("R9: a cell below 1e-290, all of whose terms vanish in a table of moments, is taken for zero")
     void aMildScaleKeepsTermsFromVanishing() throws InterruptedException {
@@ -160,6 +209,7 @@ class ReorderedArithmeticTest {
         consortium
                 .atLenders("opened", opened)
                 .atLenders("both", table(2, (row, col) -> col == 0 ? opened.get(row, 0) : random.nextGaussian()))
+                .atLenders("signs", table(1, (row, _) -> row % 2 == 0 ? 1 : -1))
                 .atLenders("gaps", table(1, (row, _) -> row % 4 == 0 ? Double.NaN : random.nextGaussian()))
                 .atPartner("z", table(1, (_, _) -> 1 + random.nextDouble()))
                 .optingIn();

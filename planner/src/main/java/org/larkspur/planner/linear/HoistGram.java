@@ -37,10 +37,12 @@ public final class HoistGram {
     private static final LinearForm ONES = LinearForm.constant(Matrix.scalar(1));
 
     private final RowMemo<RowTraits> traits;
+    private final SiteGroups groups;
     private final LinearForms forms;
 
     public HoistGram(RowMemo<RowTraits> traits, SiteGroups groups) {
         this.traits = traits;
+        this.groups = groups;
         this.forms = new LinearForms(traits, groups);
     }
 
@@ -76,7 +78,7 @@ public final class HoistGram {
      * Across sites, each side multiplies its own factors first. Two of the script's may vanish together, and here each meet a
      * huge one instead. A missing cell does not break these bounds, since the script may have removed its row.
      */
-    public Set<Bound> premisesAcrossSites(Fragment written, Bilinear bilinear, SiteGroups groups) {
+    public Set<Bound> premisesAcrossSites(Fragment written, Bilinear bilinear) {
         Stream<List<RowExpr>> ofWeights = bilinear.needs().stream()
                 .map(need -> roundedFactors(need.key().weight(), traits))
                 .filter(factors -> factors.size() > 1);
@@ -140,12 +142,19 @@ public final class HoistGram {
                 .findFirst();
     }
 
-    /** As a weight it would add up to nothing, and its table would not tell how large the side's terms are in a row. */
+    /**
+     * As a weight it would add up to nothing, and its table would not tell how large the side's terms are in a row. Across
+     * sites only a table can tell that, so any column but a mask is taken to be centred already.
+     */
     private Optional<RowExpr> centredColumnBeside(RowExpr side, List<RowExpr> factors) {
+        boolean acrossSites = !groups.together(side.datasets());
         return factors.stream()
-                .filter(factor -> !factor.equals(side))
-                .filter(factor ->
-                        forms.of(factor).filter(LinearForm::isShiftedColumn).isPresent())
+                .filter(factor -> !factor.equals(side)
+                        && factor.variesByRow()
+                        && !traits.of(factor).logical())
+                .filter(factor -> forms.of(factor)
+                        .filter(form -> acrossSites || form.isShiftedColumn())
+                        .isPresent())
                 .findFirst();
     }
 

@@ -77,11 +77,10 @@ public final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
-        Set<Bound> ofWeights = bilinear.map(found -> pieces.isEmpty()
-                        ? hoistGram.premisesAcrossSites(fragment, found, groups)
-                        : hoistGram.premises(found))
+        Set<Bound> ofWeights = bilinear.map(found ->
+                        pieces.isEmpty() ? hoistGram.premisesAcrossSites(fragment, found) : hoistGram.premises(found))
                 .orElse(Set.of());
-        // Across sites there is no other way to compute it, so there the router refuses it.
+        // Across sites there is no other way to compute it, so there the premises stay, and must hold.
         if (!ofWeights.isEmpty() && !pieces.isEmpty() && !stages.contains(Stage.LOGICAL)) {
             return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
         }

@@ -50,10 +50,6 @@ public final class Router {
         if (!aggregate.isLegal()) {
             return new Result(aggregate, new Refuse(lowering.crossSiteRows(List.of(aggregate))));
         }
-        if (!aggregate.premises().isEmpty() && !stages.contains(Stage.LOGICAL)) {
-            return new Result(
-                    aggregate, new Refuse(Failure.lackOfDigits(List.of()).reason()));
-        }
         PlanNode node = switch (aggregate.allows(GramPlace.SCAN) ? decision.place() : GramPlace.CENTRE) {
             case CENTRE -> aggregate.allows(GramPlace.CENTRE) ? atCentre(aggregate, decision) : scan(aggregate);
             case SITES -> atSites(aggregate);

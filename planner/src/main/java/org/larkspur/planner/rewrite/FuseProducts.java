@@ -22,7 +22,8 @@ import org.larkspur.language.Rounding;
  *
  * <p>The result equals the script's up to rounding if X is finite and nothing underflows or overflows: with an infinite cell, the two
  * products may be Inf and -Inf, whose sum is NaN, where the fused product is infinite. The sites confirm that ({@link
- * #premises}). Coefficients that leave the safe range or cancel each other are not fused.
+ * #premises}). Coefficients that leave the safe range or cancel each other are not fused. Where only one cancels, its column has
+ * rounded the script's rows and not the fused ones, so a premise must show that the column is not large.
  *
  * <p>Nor is a product moved past any other term but a zero. In {@code start + X %*% a + X %*% b} each sum is rounded to the
  * last place of {@code start}, alike in every engine, and no perturbed run would show that one rounding is missing.
@@ -34,6 +35,12 @@ public final class FuseProducts implements Rule {
     private static final double SMALLEST_CELL = 0x1p-400;
 
     private static final double SMALLEST_COEFFICIENT = 0x1p-600;
+
+    /** A coefficient that keeps this share of its peak still brings a perturbed run rounding errors of the script's size. */
+    private static final double LEAST_SHARE_OF_PEAK = 0x1p-6;
+
+    /** Standardized columns are within this, and amounts and time stamps are not. */
+    private static final double LARGEST_MODEST_CELL = 0x1p10;
 
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
     private final Rounding rounding;
@@ -52,21 +59,21 @@ public final class FuseProducts implements Rule {
     public Set<Bound> premises(Fragment fragment) {
         Set<Bound> bounds = new LinkedHashSet<>();
         for (RowExpr operand : fragment.operands()) {
-            for (RowExpr value : nodes.of(operand).regrouped) {
-                bounds.add(new Bound(value, SafeRange.LARGEST));
-                bounds.add(Bound.awayFromZero(value, SMALLEST_CELL));
+            for (Bound regrouped : nodes.of(operand).regrouped) {
+                bounds.add(regrouped);
+                bounds.add(Bound.awayFromZero(regrouped.value(), SMALLEST_CELL));
             }
         }
         return bounds;
     }
 
     /**
-     * @param regrouped the values whose coefficients were merged, anywhere in the node's recipe
+     * @param regrouped the values whose coefficients were merged, anywhere in the node's recipe, and how large each may be
      * @param signInDoubt whether a zero may have another sign than the script's
      */
-    private record Rewritten(Sum sum, Set<RowExpr> regrouped, boolean signInDoubt) {
+    private record Rewritten(Sum sum, Set<Bound> regrouped, boolean signInDoubt) {
         long cells() {
-            return (long) regrouped.size() + (sum.product == null ? 0 : sum.product.factor.values().length);
+            return (long) regrouped.size() + (sum.product == null ? 0 : 2L * sum.product.factor.values().length);
         }
     }
 
@@ -79,10 +86,10 @@ public final class FuseProducts implements Rule {
             inheritsDoubt |= inputs.get(i).signInDoubt;
         }
         Sum sum = sumOf(node, inputs.stream().map(Rewritten::sum).toList());
-        Set<RowExpr> regrouped = new LinkedHashSet<>();
+        Set<Bound> regrouped = new LinkedHashSet<>();
         inputs.forEach(input -> regrouped.addAll(input.regrouped));
         if (sum.fused) {
-            regrouped.add(sum.product.view);
+            regrouped.add(new Bound(sum.product.view, sum.product.largestHarmlessCell()));
         }
         return new Rewritten(sum, regrouped, sum.fused || (inheritsDoubt && ZeroSigns.passThrough(node)));
     }
@@ -91,10 +98,12 @@ public final class FuseProducts implements Rule {
      * {@code view %*% factor}.
      *
      * @param peaks for each column, the largest {@link #mass} of the terms that went into it, whose rounding the rows keep
+     * @param cellPeaks the same for each coefficient
      */
-    private record Product(RowExpr view, Matrix factor, double[] peaks) {
+    private record Product(RowExpr view, Matrix factor, double[] peaks, double[] cellPeaks) {
         Product(RowExpr view, Matrix factor) {
-            this(view, factor, new double[factor.cols()]);
+            this(view, factor, new double[factor.cols()], new double[factor.values().length]);
+            Arrays.setAll(cellPeaks, i -> Math.abs(factor.values()[i]));
             Arrays.setAll(peaks, this::mass);
         }
 
@@ -111,6 +120,19 @@ public final class FuseProducts implements Rule {
             return IntStream.range(0, factor.cols()).allMatch(col -> SafeRange.contains(mass(col)))
                     && Arrays.stream(factor.values())
                             .allMatch(cell -> cell == 0 || Math.abs(cell) >= SMALLEST_COEFFICIENT);
+        }
+
+        /** Zero once next to nothing is left of a coefficient. The run then starts again, and keeps its score. */
+        double largestHarmlessCell() {
+            double largest = SafeRange.LARGEST;
+            double[] cells = factor.values();
+            for (int i = 0; i < cells.length; i++) {
+                if (SafeRange.cancels(cells[i], cellPeaks[i])) {
+                    return 0;
+                }
+                largest = Math.abs(cells[i]) < LEAST_SHARE_OF_PEAK * cellPeaks[i] ? LARGEST_MODEST_CELL : largest;
+            }
+            return largest;
         }
 
         boolean isRemnant() {
@@ -196,7 +218,9 @@ public final class FuseProducts implements Rule {
         double[] added = right.factor.values();
         double[] cells =
                 left == null ? new double[added.length] : left.factor.values().clone();
+        double[] cellPeaks = new double[added.length];
         for (int i = 0; i < cells.length; i++) {
+            cellPeaks[i] = Math.max(left == null ? 0 : left.cellPeaks[i], Math.abs(scale) * right.cellPeaks[i]);
             double terms = Math.abs(cells[i]) + Math.abs(scale * added[i]);
             cells[i] += scale * added[i];
             // The script's rows keep the rounding of both terms, which may outweigh all the other columns.
@@ -204,7 +228,7 @@ public final class FuseProducts implements Rule {
         }
         double[] peaks = new double[right.peaks.length];
         Arrays.setAll(peaks, col -> Math.max(left == null ? 0 : left.peaks[col], Math.abs(scale) * right.peaks[col]));
-        return new Product(right.view, new Matrix(right.factor.rows(), right.factor.cols(), cells), peaks);
+        return new Product(right.view, new Matrix(right.factor.rows(), right.factor.cols(), cells), peaks, cellPeaks);
     }
 
     private static Sum build(RowExpr plain, Product product, RowExpr zero, boolean fused) {
