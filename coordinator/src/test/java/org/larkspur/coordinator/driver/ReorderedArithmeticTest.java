@@ -192,7 +192,17 @@ class ReorderedArithmeticTest {
     @Test
     @KnownIssue("R10: a term of huge whole numbers whose sum is exactly 0 is not seen to have rounded the other site's")
     void aBalancedTermOfWholeNumbersRoundsThePartners() throws InterruptedException {
-        assertRightOrRefused(withPartner() + "B = sum(read('signs') * 1e12 + z)");
+        assertRightOrRefused(withPartner() + "B = sum(read('signs') * 1e10 + z)");
+    }
+
+    @Test
+    @KnownIssue("R9: a fused score leaves out the rounding of a modest column that dwarfs the others")
+    void aModestColumnRoundsAScoreOfTinyOnes() throws InterruptedException {
+        assertRightOrRefused("""
+                W = cbind(1000 + X[, 1] / 1e6, X[, 2:3] / 1e6)
+                s = W %*% matrix(1, 3, 1) - W %*% matrix('0.99998 0.3 0.2', 3, 1)
+                B = max(s) - min(s)
+                """);
     }
 
     @Test
@@ -200,7 +210,7 @@ class ReorderedArithmeticTest {
     void aMildScaleKeepsTermsFromVanishing() throws InterruptedException {
         assertRightOrRefused(withPartner() + """
                 a = ifelse(x > 0, 1e-165, X[, 2] > 0); b = ifelse(x > 0, 1e-165, X[, 2] < 0)
-                for (i in 1:3) B = t(a * 1e10) %*% (b * 1e10 * i) * 1e300
+                A = cbind(a, b, z) * 1e10; G = t(A) %*% A; B = G[1, 2] * 1e300
                 """);
     }
 
