@@ -22,9 +22,11 @@ GROUPS = {
         "credit": {"credit_cluster"},
         "tutorial": {"test_tutorial.py"},
     },
-    "known": {
+    "joined": {
         "broken-link": {"test_a_broken_link_fails_its_products_on_time_and_holds_up_no_others"},
         "short-outage": {"test_a_short_outage_late_in_a_build_costs_only_time"},
+    },
+    "known": {
         "memory": {"test_coordinator_memory.py"},
     },
 }

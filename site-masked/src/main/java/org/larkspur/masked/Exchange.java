@@ -41,27 +41,19 @@ import org.larkspur.site.store.Table;
  * have matched, and no value until every cell of the product is certified.
  */
 final class Exchange {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-    /** The peer is silent while it surveys its rows, and may be yielding to other jobs as it does. */
-    private static final double SURVEY_SECONDS_PER_CELL = 5e-7;
-
     private final ExchangeContext here;
     private final ProductAssignment assignment;
     private final Snapshot snapshot;
     private final MaskedProductShape shape;
     private final Rules ownRules;
     private volatile Optional<PeerConnection> line = Optional.empty();
-    private volatile Duration patience;
 
     Exchange(ExchangeContext here, ProductAssignment assignment, Snapshot snapshot) {
         this.here = here;
         this.assignment = assignment;
         this.snapshot = snapshot;
         this.shape = assignment.shape();
-        this.ownRules = new Rules(here.site().policy().current().threshold());
-        double cells = (double) shape.rows() * (shape.callerCols() + shape.hostCols());
-        this.patience = PATIENCE.plusSeconds((long) (cells * SURVEY_SECONDS_PER_CELL));
+        this.ownRules = assignment.rules();
     }
 
     /**
@@ -77,8 +69,15 @@ final class Exchange {
         }
     }
 
-    boolean stalled() {
-        return line.filter(open -> open.silence().compareTo(patience) > 0).isPresent();
+    /** For how long the peer has been listened to in vain. Empty until it has first spoken. */
+    Optional<Duration> silence() {
+        return line.filter(PeerConnection::hasSpoken).map(PeerConnection::silence);
+    }
+
+    /** Whether the link has failed, or the policy no longer allows the product. */
+    boolean mustEnd() {
+        return line.filter(PeerConnection::isDead).isPresent()
+                || assignment.objectionUnder(here.site().policy().current()).isPresent();
     }
 
     void disconnect() {
@@ -90,18 +89,21 @@ final class Exchange {
         if (assignment.deal().getFirstRow() != 0 || shape.rows() != own.rows()) {
             throw Declined.because(Refusal.MALFORMED);
         }
-        PeerSession peer = converse(here.connector().dial(assignment.peer()));
+        PeerSession peer = converse(
+                here.connector().dial(assignment.peer(), assignment.deal().getConnectMillis()));
         peer.tell(
                 Release.OWN_OPT_IN,
                 optIn().setKeysHigh(own.keys().high())
                         .setKeysLow(own.keys().low())
                         .build());
+        peer.keepAlive();
         return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), gate);
     }
 
     /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
     private AdditiveShare host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
-        PeerConnector.Call call = here.connector().await(assignment.peer(), optIn().getStamp());
+        PeerConnector.Call call = here.connector()
+                .await(assignment.peer(), optIn().getStamp(), assignment.deal().getConnectMillis());
         PeerSession peer = converse(call.connection());
         long first = assignment.deal().getFirstRow();
         KeyDigest theirs =
@@ -117,6 +119,7 @@ final class Exchange {
             throw Declined.because(Refusal.NARROW_FILTER);
         }
         peer.tell(Release.OWN_OPT_IN, optIn().build());
+        peer.keepAlive();
         return multiply(peer, call.optIn(), gate);
     }
 
@@ -143,7 +146,6 @@ final class Exchange {
         @Override
         public Optional<Wire.Order> count(UncertainOverlaps doubts, Aspects aspects, List<RowSubset> sets)
                 throws IOException, InterruptedException {
-            patience = PATIENCE;
             SecretCount count = new SecretCount(here, peer, doubts, assignment.deal());
             Optional<Wire.Order> order = count.lacking();
             if (order.isEmpty()) {
@@ -154,12 +156,10 @@ final class Exchange {
 
         @Override
         public ByteString multiply(MaskedOperand operand, int[] exponents) throws IOException, InterruptedException {
-            patience = PATIENCE;
             RingMatrix term = new BlockStream(
                             shape, () -> encoded(operand, exponents), Exchange.this::masks, peer, here.throttle())
                     .run();
-            peer.tell("finished", Wire.Nothing.getDefaultInstance());
-            peer.hear(Wire.Nothing.getDefaultInstance());
+            peer.finish();
             return padded(term, pad);
         }
     }
@@ -203,6 +203,7 @@ final class Exchange {
     }
 
     private PeerSession converse(PeerConnection opened) {
+        opened.listen();
         line = Optional.of(opened);
         return new PeerSession(opened, here.site().log(), here.site().policy(), assignment);
     }

@@ -21,10 +21,13 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.gateway.PeerLost;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.SitePolicy;
@@ -49,22 +52,24 @@ public final class MaskedJoins implements MaskedExchange {
 
     private final ExchangeContext here;
     private final Quota buffers;
+    private final Scheduler.Repetition ticking;
     private volatile boolean closed;
 
     public static final class Provider implements MaskedExchange.Provider {
         @Override
         public MaskedExchange open(Site site) throws IOException {
-            ServedRanges served = new ServedRanges(site.markFolder());
-            CpuThrottle throttle = new CpuThrottle(
-                    site.cores(), () -> site.evaluator().gauges().consumers() > 0);
-            return new MaskedJoins(
-                    new ExchangeContext(site, new PeerConnector(site), throttle, new DealerOrders(), served));
+            return new MaskedJoins(site, Scheduler.system());
         }
     }
 
-    private MaskedJoins(ExchangeContext here) {
-        this.here = here;
-        this.buffers = here.site().evaluator().workMemory().maskedProducts;
+    MaskedJoins(Site site, Scheduler scheduler) throws IOException {
+        ServedRanges served = new ServedRanges(site.markFolder());
+        CpuThrottle throttle =
+                new CpuThrottle(site.cores(), () -> site.evaluator().gauges().consumers() > 0);
+        AwakeClock clock = new AwakeClock(scheduler);
+        this.here = new ExchangeContext(site, new PeerConnector(site, clock), throttle, new DealerOrders(), served);
+        this.buffers = site.evaluator().workMemory().maskedProducts;
+        this.ticking = scheduler.every(AwakeClock.TICK, clock::tick);
     }
 
     @Override
@@ -77,16 +82,12 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     @Override
-    public Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work) {
+    public Optional<Refusal> objectionTo(Wire.Deal deal, Purpose purpose, Work work) {
         try {
-            if (step.hasDeal()) {
-                SiteId peer =
-                        ProductAssignment.of(purpose, step.getDeal(), work).peer();
-                return exchangesWith(peer) ? Optional.empty() : Optional.of(Refusal.NOT_OPTED_IN);
-            }
-            return step.getReusesList().stream()
-                    .flatMap(reuse -> objectionTo(reuse).stream())
-                    .findFirst();
+            ProductAssignment assignment = ProductAssignment.of(purpose, deal, work);
+            return exchangesWith(assignment.peer())
+                    ? assignment.objectionUnder(here.site().policy().current())
+                    : Optional.of(Refusal.NOT_OPTED_IN);
         } catch (IllegalArgumentException malformed) {
             return Optional.of(Refusal.MALFORMED);
         }
@@ -96,8 +97,8 @@ public final class MaskedJoins implements MaskedExchange {
         return !peer.equals(here.site().id()) && here.site().policy().current().exchangesWith(peer);
     }
 
-    /** Why a product that was built earlier may not be used now, if it may not. */
-    private Optional<Refusal> objectionTo(Wire.Reuse reuse) {
+    @Override
+    public Optional<Refusal> objectionTo(Wire.Reuse reuse) {
         if (!exchangesWith(new SiteId(reuse.getPeer()))) {
             return Optional.of(Refusal.NOT_OPTED_IN);
         }
@@ -136,13 +137,6 @@ public final class MaskedJoins implements MaskedExchange {
         Thread.ofPlatform().name("masked").daemon().start(() -> {
             try {
                 share.complete(run(assignment, gate, wanted));
-            } catch (IOException | InterruptedException e) {
-                LOG.info(
-                        "job {}: the masked product with {} broke off: {}",
-                        assignment.stamp().attempt().job(),
-                        assignment.peer(),
-                        e.toString());
-                share.completeExceptionally(Declined.because(Refusal.PEER_LOST));
             } catch (RuntimeException | Error e) {
                 share.completeExceptionally(e);
             } finally {
@@ -156,11 +150,11 @@ public final class MaskedJoins implements MaskedExchange {
     @Override
     public void close() {
         closed = true;
+        ticking.cancel();
         here.connector().close();
     }
 
-    private AdditiveShare run(ProductAssignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted)
-            throws IOException, InterruptedException {
+    private AdditiveShare run(ProductAssignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
         try (Pin pin = here.site()
                 .store()
                 .pin(assignment.purpose().version())
@@ -170,6 +164,15 @@ public final class MaskedJoins implements MaskedExchange {
             Thread watch = Thread.ofVirtual().name("masked-watch").start(() -> watch(exchange, worker, wanted));
             try {
                 return exchange.run(gate);
+            } catch (IOException | InterruptedException e) {
+                LOG.info(
+                        "job {}: the masked product with {} broke off: {}",
+                        assignment.stamp().attempt().job(),
+                        assignment.peer(),
+                        e.toString());
+                Optional<Refusal> objection =
+                        assignment.objectionUnder(here.site().policy().current());
+                throw objection.isPresent() ? Declined.because(objection.get()) : new PeerLost(exchange.silence());
             } finally {
                 watch.interrupt();
             }
@@ -181,7 +184,7 @@ public final class MaskedJoins implements MaskedExchange {
         try {
             while (true) {
                 Thread.sleep(ROUNDS);
-                if (closed || !wanted.getAsBoolean() || !here.site().store().intact() || exchange.stalled()) {
+                if (closed || !wanted.getAsBoolean() || !here.site().store().intact() || exchange.mustEnd()) {
                     exchange.disconnect();
                     worker.interrupt();
                 }
@@ -192,7 +195,7 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     /** Each of the two passes has a tile of rows for every node of the operand, and its factors padded to a panel's width. */
-    private long buffersOf(ProductAssignment assignment) {
+    private static long buffersOf(ProductAssignment assignment) {
         List<RowExpr> nodes = RowExpr.inputsFirst(assignment.side().roots());
         long columns = nodes.stream().mapToLong(RowExpr::cols).sum();
         long widest = nodes.stream().mapToLong(RowExpr::cols).max().orElse(0);
@@ -200,13 +203,14 @@ public final class MaskedJoins implements MaskedExchange {
                 .filter(node -> node.op().unperturbed() instanceof RowOp.Product)
                 .mapToLong(node -> (widest + node.input(0).cols()) * node.cols())
                 .sum();
-        Rules rules = new Rules(here.site().policy().current().threshold());
+        Rules rules = assignment.rules();
         MaskedProductShape shape = assignment.shape();
         long cells = (long) BLOCKS_HELD * MaskedProductShape.BLOCK_CELLS
                 + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
         return 2 * (columns * Tile.ROWS + weights) * Double.BYTES
                 + Variety.mostBytes(rules) * assignment.side().resultRows()
                 + cells * RingMatrix.CELL_BYTES
+                + PeerInput.MOST_BYTES
                 + (long) SUPPLIES_HELD * assignment.suppliesBytes();
     }
 }

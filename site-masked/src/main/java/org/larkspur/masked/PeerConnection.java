@@ -2,7 +2,9 @@ package org.larkspur.masked;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -14,32 +16,47 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Logged;
 
-/** A connection to another site over mutual TLS. It writes only what the boundary log has. One thread may write while another reads. */
+/**
+ * A connection to another site over mutual TLS. It writes only what the boundary log has, each message after its length.
+ * One of no length is a keep-alive. Any threads may write while one reads.
+ */
 final class PeerConnection implements AutoCloseable {
+    private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+
+    /** A site that is at work sends keep-alives, so this is a broken link, or a peer that has stopped. */
+    private static final Duration DEAD = Duration.ofSeconds(60);
+
     private static final int MOST_FRAME_BYTES = 1 << 20;
 
     /** The "lower effort" code point of RFC 8622, for routers that let other traffic go first. */
     private static final int LOWER_EFFORT = 1 << 2;
 
     private final Socket socket;
-    private final SSLSocket secure;
+    private final AwakeClock clock;
+    private final DataOutputStream out;
+    private final PeerInput input;
     private final DataInputStream in;
     private final SiteId peer;
-    private volatile long stirredAt = System.nanoTime();
+    private volatile long keptAliveAt;
 
     /** @throws IOException unless the other end proves to be a site of the consortium */
-    PeerConnection(Socket socket, SSLContext tls, boolean dialled) throws IOException {
+    PeerConnection(Socket socket, SSLContext tls, boolean dialled, AwakeClock clock) throws IOException {
+        this.clock = clock;
+        this.keptAliveAt = clock.nanos();
         this.socket = socket;
         socket.setTcpNoDelay(true);
         socket.setTrafficClass(LOWER_EFFORT);
-        secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, socket.getPort(), true);
+        SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, socket.getPort(), true);
         secure.setUseClientMode(dialled);
         secure.setNeedClientAuth(true);
         secure.setEnabledProtocols(new String[] {"TLSv1.3"});
         secure.startHandshake();
-        in = new DataInputStream(secure.getInputStream());
+        out = new DataOutputStream(new BufferedOutputStream(secure.getOutputStream()));
+        input = new PeerInput(secure.getInputStream(), clock);
+        in = new DataInputStream(input);
         Identity other = Identity.of((X509Certificate) secure.getSession().getPeerCertificates()[0]);
         if (other.role() != Role.SITE) {
             throw new IOException(other.name() + " is not a site");
@@ -61,14 +78,19 @@ final class PeerConnection implements AutoCloseable {
         return peer;
     }
 
-    void write(Logged logged) throws IOException {
-        secure.getOutputStream().write(logged.message());
-        stirredAt = System.nanoTime();
+    /** Begins to count the peer's silence. The socket must have no timeout by now. */
+    void listen() {
+        input.readAhead();
+    }
+
+    synchronized void write(Logged logged) throws IOException {
+        out.writeInt(logged.message().length);
+        out.write(logged.message());
+        out.flush();
     }
 
     void read(byte[] into, int length) throws IOException {
         in.readFully(into, 0, length);
-        stirredAt = System.nanoTime();
     }
 
     <M extends Message> M readFrame(M prototype) throws IOException {
@@ -81,13 +103,36 @@ final class PeerConnection implements AutoCloseable {
         return Messages.parse(prototype, ByteString.copyFrom(body));
     }
 
+    /** True once in each period, for the one thread that sends them. */
+    boolean takeKeepAliveTurn() {
+        if (!clock.hasPassed(KEEP_ALIVE, keptAliveAt)) {
+            return false;
+        }
+        keptAliveAt = clock.nanos();
+        return true;
+    }
+
+    boolean hasSpoken() {
+        return input.hasSpoken();
+    }
+
+    /** Up to the moment at which the connection broke, if it has. A new one might have worked from then on. */
     Duration silence() {
-        return Duration.ofNanos(System.nanoTime() - stirredAt);
+        return input.silenceBeforeTheEnd();
+    }
+
+    boolean isDead() {
+        return input.hasBeenSilentFor(DEAD);
+    }
+
+    boolean isOpen() {
+        return !socket.isClosed();
     }
 
     /** Closes beneath TLS, which would wait for a writer that is stuck. Any thread may call it. */
     @Override
     public void close() {
         PeerConnector.closeQuietly(socket);
+        input.close();
     }
 }

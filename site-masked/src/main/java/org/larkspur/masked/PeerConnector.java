@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.PolicyFile;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class PeerConnector implements AutoCloseable {
 
     private record CallKey(SiteId caller, Wire.Stamp stamp) {}
 
+    private final AwakeClock clock;
     private final SSLContext tls;
     private final Map<SiteId, InetSocketAddress> partners;
     private final PolicyFile policy;
@@ -43,7 +45,8 @@ final class PeerConnector implements AutoCloseable {
     private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES);
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
-    PeerConnector(MaskedExchange.Site site) throws IOException {
+    PeerConnector(MaskedExchange.Site site, AwakeClock clock) throws IOException {
+        this.clock = clock;
         SiteId self = site.id();
         this.tls = site.credentials().sslContext();
         this.partners = site.partners();
@@ -59,15 +62,16 @@ final class PeerConnector implements AutoCloseable {
         return port.isPresent();
     }
 
-    PeerConnection dial(SiteId partner) throws IOException {
+    /** @param patienceMillis as in a deal */
+    PeerConnection dial(SiteId partner, int patienceMillis) throws IOException {
         if (!partners.containsKey(partner)) {
             throw new IOException("the configuration has no address for " + partner);
         }
         Socket socket = new Socket();
         try {
-            socket.connect(resolved(partners.get(partner)), CONNECT_TIMEOUT_MILLIS);
-            socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-            PeerConnection connection = new PeerConnection(socket, tls, true);
+            socket.connect(resolved(partners.get(partner)), bounded(patienceMillis));
+            socket.setSoTimeout(bounded(patienceMillis));
+            PeerConnection connection = new PeerConnection(socket, tls, true, clock);
             if (!connection.peer().equals(partner)) {
                 throw new IOException(connection.peer() + " answers for " + partner);
             }
@@ -79,9 +83,10 @@ final class PeerConnector implements AutoCloseable {
         }
     }
 
-    synchronized Call await(SiteId caller, Wire.Stamp stamp) throws IOException, InterruptedException {
+    synchronized Call await(SiteId caller, Wire.Stamp stamp, int patienceMillis)
+            throws IOException, InterruptedException {
         CallKey key = new CallKey(caller, stamp);
-        if (!awaitPeer(() -> unclaimed.containsKey(key))) {
+        if (!awaitPeer(() -> unclaimed.containsKey(key), bounded(patienceMillis))) {
             throw new IOException(caller + " did not call");
         }
         notifyAll();
@@ -133,7 +138,7 @@ final class PeerConnector implements AutoCloseable {
     private Optional<PeerConnection> identify(Socket socket) {
         try {
             socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-            return Optional.of(new PeerConnection(socket, tls, false));
+            return Optional.of(new PeerConnection(socket, tls, false, clock));
         } catch (IOException | IllegalArgumentException e) {
             LOG.debug("A caller did not prove to be a site", e);
             return Optional.empty();
@@ -165,18 +170,22 @@ final class PeerConnector implements AutoCloseable {
         }
         notifyAll();
         try {
-            return awaitPeer(() -> !call.equals(unclaimed.get(key)));
+            return awaitPeer(() -> !call.equals(unclaimed.get(key)), CONNECT_TIMEOUT_MILLIS);
         } finally {
             unclaimed.remove(key, call);
         }
     }
 
-    private synchronized boolean awaitPeer(BooleanSupplier done) throws InterruptedException {
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_TIMEOUT_MILLIS);
+    private synchronized boolean awaitPeer(BooleanSupplier done, int millis) throws InterruptedException {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
         while (!done.getAsBoolean() && deadline - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
         return done.getAsBoolean();
+    }
+
+    private static int bounded(int patienceMillis) {
+        return patienceMillis > 0 ? Math.min(patienceMillis, CONNECT_TIMEOUT_MILLIS) : CONNECT_TIMEOUT_MILLIS;
     }
 
     private static InetSocketAddress resolved(InetSocketAddress address) {

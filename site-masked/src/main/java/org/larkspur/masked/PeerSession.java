@@ -14,19 +14,24 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.joint.JointGate;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.Bits;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Logged;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.PolicyFile;
-import org.larkspur.site.policy.SitePolicy;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * All that one exchange says to its peer. The policy is read again before each message, and each is in the boundary log
- * before it is sent.
+ * All that one exchange says to its peer. Each message is in the boundary log before it is sent, and the policy is read
+ * again before both.
  */
 final class PeerSession implements JointGate.Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerSession.class);
+
     private interface Hearing<T> {
         T get() throws IOException;
     }
@@ -34,14 +39,17 @@ final class PeerSession implements JointGate.Peer {
     private final PeerConnection line;
     private final BoundaryLog log;
     private final PolicyFile policy;
+    private final ProductAssignment assignment;
     private final Purpose purpose;
     private final Optional<Lineage> side;
     private final boolean calls;
+    private boolean finished;
 
     PeerSession(PeerConnection line, BoundaryLog log, PolicyFile policy, ProductAssignment assignment) {
         this.line = line;
         this.log = log;
         this.policy = policy;
+        this.assignment = assignment;
         this.purpose = assignment.purpose();
         this.side = Optional.of(assignment.side().lineage());
         this.calls = assignment.calls();
@@ -54,6 +62,35 @@ final class PeerSession implements JointGate.Peer {
 
     void disconnect() {
         line.close();
+    }
+
+    /** From now on tells the peer every few seconds that this site is still at work. */
+    void keepAlive() {
+        Thread.ofVirtual().name("masked-keep-alive").start(() -> {
+            try {
+                while (line.isOpen()) {
+                    Thread.sleep(AwakeClock.TICK);
+                    sendKeepAliveIfDue();
+                }
+            } catch (IOException | InterruptedException | Declined e) {
+                LOG.debug("No more keep-alives: the exchange will find the same fault", e);
+            }
+        });
+    }
+
+    /** No keep-alive follows the last message. One that met a closed socket would reset it, with that message unread. */
+    void finish() throws IOException, InterruptedException {
+        synchronized (this) {
+            finished = true;
+        }
+        tell("finished", Wire.Nothing.getDefaultInstance());
+        hear(Wire.Nothing.getDefaultInstance());
+    }
+
+    private synchronized void sendKeepAliveIfDue() throws IOException, InterruptedException {
+        if (!finished && line.isOpen() && line.takeKeepAliveTurn()) {
+            send(record(Release.Kind.CONTROL, "keep-alive", 0, OptionalLong.empty(), new byte[0]));
+        }
     }
 
     void tell(String what, Message message) throws IOException, InterruptedException {
@@ -105,7 +142,9 @@ final class PeerSession implements JointGate.Peer {
 
     void send(CompletableFuture<Logged> recorded) throws IOException, InterruptedException {
         try {
-            line.write(recorded.get());
+            Logged message = recorded.get();
+            requireConsent();
+            line.write(message);
         } catch (ExecutionException e) {
             throw new IOException("the boundary log cannot be written", e);
         }
@@ -130,14 +169,16 @@ final class PeerSession implements JointGate.Peer {
         return heard;
     }
 
+    private void requireConsent() {
+        Optional<Refusal> objection = assignment.objectionUnder(policy.current());
+        if (objection.isPresent()) {
+            throw Declined.because(objection.get());
+        }
+    }
+
     private CompletableFuture<Logged> record(
             Release.Kind kind, String what, long cells, OptionalLong minRows, byte[] payload) {
-        SitePolicy terms = policy.current();
-        if (!terms.exchangesWith(line.peer())) {
-            throw Declined.because(Refusal.NOT_OPTED_IN);
-        } else if (!terms.admits(purpose.analyst())) {
-            throw Declined.because(Refusal.NOT_ADMITTED);
-        }
+        requireConsent();
         return log.append(List.of(
                 new Release(kind, line.peer().name(), what, Optional.of(purpose), side, cells, minRows, payload)));
     }

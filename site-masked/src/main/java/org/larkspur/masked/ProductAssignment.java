@@ -1,11 +1,14 @@
 package org.larkspur.masked;
 
+import java.util.Optional;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Rules;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.MaskedProductShape;
@@ -13,6 +16,7 @@ import org.larkspur.protocol.masked.Masks;
 import org.larkspur.protocol.masked.SecretCountShape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.SitePolicy;
 
 /**
  * What a coordinator asks of this site in one try at one product.
@@ -43,6 +47,23 @@ record ProductAssignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment.
         return !(node.op() instanceof RowOp.Keep
                 || node.op() instanceof RowOp.Recall
                 || node.op().unperturbed() instanceof RowOp.Product);
+    }
+
+    /** The coordinator files the product under this threshold, so it binds even if the policy's is lower by now. */
+    Rules rules() {
+        return new Rules(Math.max(SitePolicy.LEAST_THRESHOLD, deal.getThreshold()));
+    }
+
+    /** Why these terms let nothing more of the product leave, if they do not. */
+    Optional<Refusal> objectionUnder(SitePolicy terms) {
+        if (!terms.exchangesWith(peer())) {
+            return Optional.of(Refusal.NOT_OPTED_IN);
+        }
+        boolean admitted = terms.admits(purpose.analyst())
+                && terms.admits(side.cohort().base())
+                && RowExpr.datasetsOf(side.roots()).stream().allMatch(terms::admits)
+                && terms.threshold() <= rules().threshold();
+        return admitted ? Optional.empty() : Optional.of(Refusal.NOT_ADMITTED);
     }
 
     SiteId peer() {

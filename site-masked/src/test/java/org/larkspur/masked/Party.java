@@ -26,6 +26,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
@@ -61,6 +62,17 @@ final class Party implements AutoCloseable {
             Matrix rows,
             LongUnaryOperator keys)
             throws IOException {
+        this(parent, credentials, partners, rows, keys, Scheduler.system());
+    }
+
+    Party(
+            Path parent,
+            Credentials credentials,
+            Map<SiteId, InetSocketAddress> partners,
+            Matrix rows,
+            LongUnaryOperator keys,
+            Scheduler time)
+            throws IOException {
         id = new SiteId(credentials.identity().name());
         root = Files.createDirectories(parent.resolve(id.name()));
         side = new Fragment.Moments(Cohort.allOf(DATA), RowExpr.source(DATA, rows.cols()), RowExpr.ONE, RowExpr.ONE);
@@ -72,8 +84,8 @@ final class Party implements AutoCloseable {
                 Map.of(DATA, sourceOf(rows, keys)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
         evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
-        joins = new MaskedJoins.Provider()
-                .open(new MaskedExchange.Site(
+        joins = new MaskedJoins(
+                new MaskedExchange.Site(
                         credentials,
                         partners,
                         root.resolve("marks"),
@@ -81,7 +93,8 @@ final class Party implements AutoCloseable {
                         evaluator,
                         new PolicyFile(root.resolve("policy.json")),
                         log,
-                        2));
+                        2),
+                time);
     }
 
     void exchangeWith(String... peers) throws IOException {

@@ -1,9 +1,10 @@
 package org.larkspur.masked;
 
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -11,10 +12,14 @@ import java.net.Socket;
 import javax.net.ssl.SSLServerSocket;
 import org.larkspur.protocol.identity.Credentials;
 
-/** Sits between two sites with certificates in both their names, and so sees what each of them receives. */
+/** Sits between two sites with certificates in both their names, and so sees the messages that each receives. */
 final class Tap implements AutoCloseable {
     final ByteArrayOutputStream toHost = new ByteArrayOutputStream();
     final ByteArrayOutputStream toCaller = new ByteArrayOutputStream();
+
+    /** Lets nothing through, and closes nothing. */
+    volatile boolean silent;
+
     private final SSLServerSocket port;
 
     /** @param asHost what it shows the caller, as {@code asCaller} is what it shows the host */
@@ -53,13 +58,18 @@ final class Tap implements AutoCloseable {
         }
     }
 
-    private static void copy(Socket from, Socket to, ByteArrayOutputStream seen) {
-        byte[] buffer = new byte[1 << 14];
-        try (OutputStream out = to.getOutputStream()) {
-            InputStream in = from.getInputStream();
-            for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
-                seen.write(buffer, 0, count);
-                out.write(buffer, 0, count);
+    private void copy(Socket from, Socket to, ByteArrayOutputStream seen) {
+        try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to.getOutputStream()))) {
+            DataInputStream in = new DataInputStream(from.getInputStream());
+            while (true) {
+                byte[] message = new byte[in.readInt()];
+                in.readFully(message);
+                if (!silent) {
+                    seen.writeBytes(message);
+                    out.writeInt(message.length);
+                    out.write(message);
+                    out.flush();
+                }
             }
         } catch (IOException ended) {
             PeerConnector.closeQuietly(from);

@@ -191,6 +191,39 @@ class ApprovalTest {
         assertThat(answerTo(gradient(COHORT, memory(3)))).isEqualTo(Refusal.NOT_ADMITTED);
     }
 
+    @Test
+    void anApprovalThatIsWithdrawnDuringAScanStopsItsAnswer() throws Exception {
+        Work work = new Work(List.of(gradient(COHORT, memory(3))), Set.of());
+
+        assertThat(world.askWhile(
+                                site,
+                                () -> {
+                                    admitOnly();
+                                    return null;
+                                },
+                                job,
+                                work)
+                        .getFirst())
+                .isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
+    @Test
+    void approvalsThatBeginDuringAScanScreenItsFragments() throws Exception {
+        admitOnly("*");
+        Work forged = new Work(List.of(gradient(above(9), memory(3))), Set.of());
+
+        assertThat(world.askWhile(
+                                site,
+                                () -> {
+                                    admitOnly("approval.json");
+                                    return null;
+                                },
+                                job,
+                                forged)
+                        .getFirst())
+                .isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
     /** The limit of the mode: these weights single out a column, which the script itself would never do. */
     @Test
     void theCoordinatorStillChoosesTheBroadcastValues() throws Exception {

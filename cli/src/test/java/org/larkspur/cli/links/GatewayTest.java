@@ -186,6 +186,58 @@ class GatewayTest {
     }
 
     @Test
+    void anAnalystOrADatasetThatIsWithdrawnDuringAScanGetsNoAnswer() throws Exception {
+        Set<String> all = Set.of("*");
+        Federation job = world.open("job", LOANS);
+        for (SitePolicy stricter : List.of(
+                new SitePolicy(50, Set.of("somebody-else"), all, all, Set.of()),
+                new SitePolicy(50, all, Set.of("others"), all, Set.of()))) {
+            SitePolicy.OPEN.write(site.policyFile());
+            assertThat(askWhileAdopting(stricter, job, Questions.scoreOf(LOANS)))
+                    .containsExactly(Refusal.NOT_ADMITTED, SUM);
+        }
+        assertThat(site.lines("partial")).isEmpty();
+    }
+
+    @Test
+    void aStepIsJudgedAgainIfTheThresholdRisesDuringItsScan() throws Exception {
+        Cohort half = Cohort.allOf(LOANS).and(List.of(X.select(0).zip(BinaryOp.GREATER, RowExpr.constant(8))));
+        Work work = new Work(
+                List.of(
+                        new Fragment.Sums(half, X),
+                        Questions.scoreOf(LOANS).fragments().getFirst()),
+                Set.of());
+
+        List<Answer> answers = askWhileAdopting(SitePolicy.OPEN.raisedTo(150), world.open("job", LOANS), work);
+
+        assertThat(answers.getFirst()).isEqualTo(Refusal.NARROW_FILTER);
+        assertThat(site.lines("partial"))
+                .singleElement()
+                .matches(line -> line.get("min_rows").asInt() >= 150);
+    }
+
+    @Test
+    void aValueThatWasKeptUnderALowerThresholdIsForgotten() throws Exception {
+        Federation job = world.open("job", LOANS);
+        world.ask(job, Questions.sums(CARRIED.kept(), CARRIED));
+        SitePolicy.OPEN.raisedTo(150).write(site.policyFile());
+
+        assertThat(world.ask(job, Questions.sums(CARRIED.recalled(), CARRIED)))
+                .containsExactly(new Answer.Forgotten(), SUM);
+    }
+
+    private List<Answer> askWhileAdopting(SitePolicy policy, Federation job, Work work) throws Exception {
+        return world.askWhile(
+                site,
+                () -> {
+                    policy.write(site.policyFile());
+                    return null;
+                },
+                job,
+                work);
+    }
+
+    @Test
     void ofADatasetThatNoJobMayReadOnlyTheNameLeaves() throws Exception {
         Federation before = world.open("before", LOANS);
         assertWithheld(

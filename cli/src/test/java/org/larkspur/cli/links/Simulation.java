@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -188,6 +189,18 @@ final class Simulation implements AutoCloseable {
         return begin(() -> Questions.ask(federation, work));
     }
 
+    /** Asks, and has something happen while the site's scan is under way. */
+    List<Answer> askWhile(TestSite site, Callable<?> meanwhile, Federation federation, Work work) throws Exception {
+        site.scansUntil = new CompletableFuture<>();
+        Future<List<Answer>> answers = asking(federation, work);
+        until(() -> site.scansUntil.getNumberOfDependents() > 0);
+        meanwhile.call();
+        site.scansUntil.complete(null);
+        until(() -> answers.isDone() || isBusy(site));
+        advance(2);
+        return finish(answers);
+    }
+
     List<Answer> ask(Federation federation, Work work) throws Exception {
         return finish(asking(federation, work));
     }
@@ -199,6 +212,13 @@ final class Simulation implements AutoCloseable {
         for (TestSite site : running) {
             site.close();
         }
+    }
+
+    private boolean isBusy(TestSite site) {
+        return sentBy.get(site.id).stream()
+                .anyMatch(bytes -> Messages.parse(Wire.FromSite.getDefaultInstance(), bytes)
+                        .getReply()
+                        .hasBusy());
     }
 
     private void settle() {

@@ -10,19 +10,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.protocol.link.Dialer;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.PassResult;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -39,6 +46,9 @@ final class TestSite implements AutoCloseable {
     SiteStore store;
     Evaluator evaluator;
     BoundaryLog log;
+
+    /** No pass ends before this does. */
+    volatile CompletableFuture<Void> scansUntil = CompletableFuture.completedFuture(null);
 
     private final DatasetName dataset;
     private Gateway gateway;
@@ -71,7 +81,8 @@ final class TestSite implements AutoCloseable {
                 ? SiteStore.open(settings, sourceFolder())
                 : SiteStore.open(settings, Map.of(dataset, rows(0)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
-        evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
+        evaluator = new Evaluator(
+                1, new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), root.resolve("spill")), HeldScan::new);
         PolicyFile policy = new PolicyFile(policyFile());
         gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), scheduler);
         gateway.dial(dialer, coordinators);
@@ -134,6 +145,26 @@ final class TestSite implements AutoCloseable {
         log.close();
         evaluator.close();
         store.close();
+    }
+
+    private final class HeldScan implements Scan {
+        private final Scan own;
+
+        HeldScan(Scan own) {
+            this.own = own;
+        }
+
+        @Override
+        public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
+            CompletableFuture<Void> held = scansUntil;
+            CompletableFuture<PassResult> pass = own.submit(request, cohort, consumer);
+            return held.isDone() ? pass : pass.thenCombine(held, (result, _) -> result);
+        }
+
+        @Override
+        public void close() {
+            own.close();
+        }
     }
 
     private Path sourceFolder() {

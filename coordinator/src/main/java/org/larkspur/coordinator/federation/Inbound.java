@@ -2,6 +2,7 @@ package org.larkspur.coordinator.federation;
 
 import com.google.protobuf.ByteString;
 import java.lang.ref.SoftReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,10 @@ final class Inbound implements Link.Listener {
             case ANSWERS -> answered(reply);
             case REFUSED -> new SiteReply.Refused(Refusal.valueOf(reply.getRefused()));
             case SHARE -> new SiteReply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
+            case PEER_LOST ->
+                new SiteReply.PeerLost(Optional.of(reply.getPeerLost())
+                        .filter(Wire.PeerLost::getHeard)
+                        .map(lost -> Duration.ofSeconds(Math.clamp(lost.getSilentSeconds(), 0, Integer.MAX_VALUE))));
             case BUSY -> new SiteReply.Busy(reply.getSendAgain());
 
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");

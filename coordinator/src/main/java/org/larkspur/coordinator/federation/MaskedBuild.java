@@ -31,10 +31,7 @@ import org.slf4j.LoggerFactory;
 final class MaskedBuild {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedBuild.class);
 
-    /** A step that fails later than this had a working link, so the wait for the link starts anew. */
-    private static final Duration WORKED = Duration.ofMinutes(2);
-
-    private static final int MOST_STEPS = 1000;
+    private static final int MOST_TRIES = 1000;
     private static final int PAUSE_TICKS = 4;
 
     private final Hub hub;
@@ -45,6 +42,8 @@ final class MaskedBuild {
     private final CpuThrottle throttle;
     private Optional<Dealer> dealer = Optional.empty();
     private Wire.Stamp dealtFor = Wire.Stamp.getDefaultInstance();
+    private long dealtAt;
+    private Duration connectWithin = Duration.ZERO;
 
     /** @param job in whose name the sites log what they send */
     MaskedBuild(Hub hub, RoundTrips trips, Pairing pairing, AnalystId analyst, JobId job, CpuThrottle throttle) {
@@ -56,32 +55,102 @@ final class MaskedBuild {
         this.throttle = throttle;
     }
 
-    /** Two sites that cannot reach each other get as long as one that the coordinator cannot reach. */
-    Outcome run() throws InterruptedException {
-        long failingSince = hub.clock().nanos();
+    /** Places are held only during a try, so a pair whose link is down keeps no other pair waiting. */
+    Outcome run(BuildPlaces places, PeerOutage outage) throws InterruptedException {
         try {
-            for (int step = 1; ; step++) {
-                long start = hub.clock().nanos();
-                Outcome outcome = step();
-                if (hub.clock().hasPassed(WORKED, start)) {
-                    failingSince = hub.clock().nanos();
-                }
-                if (!(outcome instanceof Refused refused && refused.refusal == Refusal.PEER_LOST)
-                        || hub.clock().hasPassed(FailureDetector.UNREACHABLE, failingSince)
-                        || step == MOST_STEPS) {
-                    return outcome;
-                }
-                LOG.info(
-                        "{} and {} lost each other, and will start again",
-                        pairing.caller().site(),
-                        pairing.host().site());
-                for (int tick = 0; tick < PAUSE_TICKS; tick++) {
-                    hub.awaitTick();
-                }
-            }
+            return tryUntilSettled(places, outage);
+        } catch (IllegalArgumentException | ArithmeticException e) {
+            throw new LarkspurException(
+                    ErrorCode.INTERNAL,
+                    "the shares of %s and %s do not add up to a product"
+                            .formatted(pairing.caller().site(), pairing.host().site()),
+                    "Report this to the consortium's operator.");
         } finally {
             dealer.ifPresent(Dealer::close);
         }
+    }
+
+    private Outcome tryUntilSettled(BuildPlaces places, PeerOutage outage) throws InterruptedException {
+        FutileTries futile = new FutileTries(hub.clock());
+        long begun = hub.clock().nanos();
+        for (int tries = 0; tries < MOST_TRIES && !outage.wasGivenUpSince(begun); ) {
+            Optional<Map<SiteId, SiteReply.Outcome>> replies = tryIfDue(places, outage);
+            if (replies.isEmpty()) {
+                hub.awaitTick();
+                continue;
+            }
+            tries++;
+            Optional<Outcome> outcome = outcomeOf(replies.get());
+            if (outcome.isPresent()) {
+                return outcome.get();
+            }
+            dealer.ifPresent(Dealer::close);
+            if (!isTimedAsAnOutage(replies.get()) && futile.add(dealtAt)) {
+                break;
+            }
+            LOG.info(
+                    "{} and {} lost each other, and will start again",
+                    pairing.caller().site(),
+                    pairing.host().site());
+            for (int tick = 0; tick < PAUSE_TICKS; tick++) {
+                hub.awaitTick();
+            }
+        }
+        return new Refused(pairing.caller().site(), Refusal.PEER_LOST);
+    }
+
+    /** During an outage one build tries the link for all. It takes no places, since a wait for them would stop the clock. */
+    private Optional<Map<SiteId, SiteReply.Outcome>> tryIfDue(BuildPlaces places, PeerOutage outage)
+            throws InterruptedException {
+        if (!outage.lasts()) {
+            try (BuildPlaces.Held _ = places.take(pairing)) {
+                return outage.lasts() ? Optional.empty() : Optional.of(tryOnce(outage));
+            }
+        } else if (!outage.beginProbe(this)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(tryOnce(outage));
+        } finally {
+            outage.endProbe(this);
+        }
+    }
+
+    private Map<SiteId, SiteReply.Outcome> tryOnce(PeerOutage outage) throws InterruptedException {
+        connectWithin = outage.timeToConnect();
+        Map<SiteId, SiteReply.Outcome> replies = step();
+        if (refusalIn(replies).isEmpty()) {
+            silenceIn(replies)
+                    .ifPresentOrElse(
+                            silence -> {
+                                if (isLost(replies)) {
+                                    outage.brokeOff(silence);
+                                } else {
+                                    outage.end();
+                                }
+                            },
+                            () -> outage.couldNotConnect(dealtAt));
+        }
+        return replies;
+    }
+
+    /** Whether the two simply could not connect, which {@link PeerOutage} sets a limit to. */
+    private boolean isTimedAsAnOutage(Map<SiteId, SiteReply.Outcome> replies) {
+        return silenceIn(replies).isEmpty() && !hub.clock().hasPassed(PeerOutage.LAPSES, dealtAt);
+    }
+
+    private static boolean isLost(Map<SiteId, SiteReply.Outcome> replies) {
+        return replies.values().stream().anyMatch(SiteReply.PeerLost.class::isInstance);
+    }
+
+    /** Since both sites last heard each other. Empty unless both did in this try. */
+    private static Optional<Duration> silenceIn(Map<SiteId, SiteReply.Outcome> replies) {
+        List<Optional<Duration>> silences = replies.values().stream()
+                .map(reply -> reply instanceof SiteReply.PeerLost lost ? lost.silence() : Optional.of(Duration.ZERO))
+                .toList();
+        return silences.contains(Optional.empty())
+                ? Optional.empty()
+                : silences.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
     }
 
     sealed interface Outcome {}
@@ -91,26 +160,19 @@ final class MaskedBuild {
     record Refused(SiteId site, Refusal refusal) implements Outcome {}
 
     /** Sites that must count in secret first order supplies, and are asked again. */
-    private Outcome step() throws InterruptedException {
-        try {
-            Map<SiteId, SiteReply.Outcome> replies = ask(Map.of());
-            if (refusalIn(replies).isEmpty()
-                    && shareOf(pairing.caller(), replies).hasOrder()) {
-                dealer.ifPresent(Dealer::close);
-                replies = ask(Dealer.supply(
-                        pairing,
-                        shareOf(pairing.caller(), replies).getOrder(),
-                        shareOf(pairing.host(), replies).getOrder(),
-                        throttle));
-            }
-            return outcomeOf(replies);
-        } catch (IllegalArgumentException | ArithmeticException e) {
-            throw new LarkspurException(
-                    ErrorCode.INTERNAL,
-                    "the shares of %s and %s do not add up to a product"
-                            .formatted(pairing.caller().site(), pairing.host().site()),
-                    "Report this to the consortium's operator.");
+    private Map<SiteId, SiteReply.Outcome> step() throws InterruptedException {
+        Map<SiteId, SiteReply.Outcome> replies = ask(Map.of());
+        if (refusalIn(replies).isPresent()
+                || isLost(replies)
+                || !shareOf(pairing.caller(), replies).hasOrder()) {
+            return replies;
         }
+        dealer.ifPresent(Dealer::close);
+        return ask(Dealer.supply(
+                pairing,
+                shareOf(pairing.caller(), replies).getOrder(),
+                shareOf(pairing.host(), replies).getOrder(),
+                throttle));
     }
 
     private Map<SiteId, SiteReply.Outcome> ask(Map<SiteId, Wire.Supplies> supplies) throws InterruptedException {
@@ -127,25 +189,25 @@ final class MaskedBuild {
                 .outcomes();
     }
 
-    /** Supplies serve one try, so a second order means that a try broke off. */
-    private Outcome outcomeOf(Map<SiteId, SiteReply.Outcome> replies) throws InterruptedException {
-        Optional<Refused> refused = refusalIn(replies);
-        if (refused.isPresent()) {
-            return refused.get();
+    /** Empty if the try broke off. Supplies serve one try, so a second order means that too. */
+    private Optional<Outcome> outcomeOf(Map<SiteId, SiteReply.Outcome> replies) throws InterruptedException {
+        Optional<Outcome> refused = refusalIn(replies);
+        if (refused.isPresent() || isLost(replies)) {
+            return refused;
         }
         Wire.Share callers = shareOf(pairing.caller(), replies);
         return callers.hasOrder()
-                ? new Refused(pairing.caller().site(), Refusal.PEER_LOST)
-                : new Built(dealer.orElseThrow().open(callers, shareOf(pairing.host(), replies)));
+                ? Optional.empty()
+                : Optional.of(new Built(dealer.orElseThrow().open(callers, shareOf(pairing.host(), replies))));
     }
 
     /** A site that refuses hangs up, so its peer can only say that it lost it. */
-    private static Optional<Refused> refusalIn(Map<SiteId, SiteReply.Outcome> replies) {
+    private static Optional<Outcome> refusalIn(Map<SiteId, SiteReply.Outcome> replies) {
         return replies.entrySet().stream()
-                .flatMap(reply -> reply.getValue() instanceof SiteReply.Refused(Refusal refusal)
+                .<Outcome>flatMap(reply -> reply.getValue() instanceof SiteReply.Refused(Refusal refusal)
                         ? Stream.of(new Refused(reply.getKey(), refusal))
                         : Stream.empty())
-                .min(Comparator.comparing(one -> one.refusal == Refusal.PEER_LOST));
+                .findFirst();
     }
 
     private Wire.Step.Builder head(Pairing.Party party, Wire.Stamp stamp) {
@@ -153,13 +215,15 @@ final class MaskedBuild {
             dealer.ifPresent(Dealer::close);
             dealer = Optional.of(new Dealer(pairing, job, throttle));
             dealtFor = stamp;
+            dealtAt = hub.clock().nanos();
         }
         return Wire.Step.newBuilder()
                 .setTerm(trips.termAt(party.site()))
                 .setStamp(stamp)
                 .setAnalyst(analyst.name())
                 .setVersion(party.version().name())
-                .setDeal(dealer.orElseThrow().dealTo(party.site()));
+                .setDeal(dealer.orElseThrow().dealTo(party.site()).toBuilder()
+                        .setConnectMillis((int) connectWithin.toMillis()));
     }
 
     private static Wire.Share shareOf(Pairing.Party party, Map<SiteId, SiteReply.Outcome> replies) {

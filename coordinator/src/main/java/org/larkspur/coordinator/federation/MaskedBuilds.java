@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
@@ -38,10 +37,6 @@ final class MaskedBuilds {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedBuilds.class);
     private static final long STORE_BYTES = 64L << 20;
 
-    /** A site turns away what its buffers cannot hold, which wastes its peer's call. So builds wait their turn here. */
-    private static final int PLACES_AT_A_SITE = 20;
-
-    private static final int COLUMNS_IN_A_PLACE = 512;
     private static final int MOST_BUILDS = 4096;
 
     /** The sites log a build under the job that began it, with step numbers that no script reaches. */
@@ -74,7 +69,8 @@ final class MaskedBuilds {
     private final MaskedProductStore store;
     private final CpuThrottle throttle;
     private final Map<Lineage, Build> builds = new HashMap<>();
-    private final Map<SiteId, Semaphore> room = new ConcurrentHashMap<>();
+    private final BuildPlaces places = new BuildPlaces();
+    private final Map<List<SiteId>, PeerOutage> outages = new ConcurrentHashMap<>();
     private final AtomicLong serials = new AtomicLong();
     private final Set<AttemptId> building = ConcurrentHashMap.newKeySet();
     private final Map<AttemptId, String> waiting = new ConcurrentHashMap<>();
@@ -196,17 +192,7 @@ final class MaskedBuilds {
     }
 
     private void run(Build build, Pairing pairing, RoundTrips first, AnalystId analyst) {
-        // Room is taken in the order of the sites' names, so that no two builds can wait for each other.
-        Map<Semaphore, Integer> held = new HashMap<>();
         try {
-            for (Pairing.Party party : pairing.parties().stream()
-                    .sorted(Comparator.comparing(Pairing.Party::site))
-                    .toList()) {
-                Semaphore places = room.computeIfAbsent(party.site(), _ -> new Semaphore(PLACES_AT_A_SITE, true));
-                int needed = 1 + 2 * (party.side().resultRows() / COLUMNS_IN_A_PLACE);
-                places.acquire(needed);
-                held.put(places, needed);
-            }
             MaskedBuild.Outcome outcome = build(pairing, first, analyst);
             if (outcome instanceof MaskedBuild.Built(MomentTable table)) {
                 keep(pairing, table);
@@ -214,8 +200,6 @@ final class MaskedBuilds {
             build.outcome.complete(outcome);
         } catch (InterruptedException | RuntimeException | Error e) {
             build.outcome.completeExceptionally(e);
-        } finally {
-            held.forEach(Semaphore::release);
         }
     }
 
@@ -230,7 +214,9 @@ final class MaskedBuilds {
         RoundTrips trips = hub.enrol(own, first.resumption(), serial * STEPS_APART);
         building.add(own);
         try {
-            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle).run();
+            PeerOutage outage = outages.computeIfAbsent(
+                    List.of(pairing.caller().site(), pairing.host().site()), _ -> new PeerOutage(hub.clock()));
+            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle).run(places, outage);
         } finally {
             trips.close();
             building.remove(own);

@@ -104,8 +104,11 @@ final class Pinning {
                             case SiteReply.Refused(Refusal refusal)
                             when refusal == Refusal.VERSION_GONE -> throw new PinnedVersionLost(site);
                             case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
-                            case SiteReply.Answered _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.CopyLost _ ->
-                                throw RoundTripFailures.misbehaved(site);
+                            case SiteReply.Answered _,
+                                    SiteReply.Shared _,
+                                    SiteReply.PeerLost _,
+                                    SiteReply.Busy _,
+                                    SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
                         }
                     });
         }

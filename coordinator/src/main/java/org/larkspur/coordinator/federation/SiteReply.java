@@ -1,6 +1,8 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
@@ -21,6 +23,9 @@ record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
 
     /** A site's share of a masked product. */
     record Shared(DataVersion version, Wire.Share share) implements Outcome {}
+
+    /** @param silence for how long the site had not heard its peer by then, if it heard it at all in this try */
+    record PeerLost(Optional<Duration> silence) implements Outcome {}
 
     /** The whole request, and not one fragment of it. */
     record Refused(Refusal refusal) implements Outcome {}

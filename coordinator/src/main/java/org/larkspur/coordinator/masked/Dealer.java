@@ -46,6 +46,7 @@ public final class Dealer implements AutoCloseable {
                             .setFirstRow(calls ? 0 : pairing.firstRow())
                             .setRows(pairing.rows())
                             .setPeerCols(peer.side().resultRows())
+                            .setThreshold(party.threshold())
                             .setSeed(Masks.freshSeed())
                             .build());
         }

@@ -20,33 +20,40 @@ import org.larkspur.protocol.masked.MaskedProductShape;
  * one lender's restart or new version costs only that lender's rows.
  *
  * @param firstRow where the caller's rows begin among the host's
- * @param threshold the stricter of the two policies'
  */
-public record Pairing(Party caller, Party host, long firstRow, long rows, int threshold) {
-    public record Party(SiteId site, DataVersion version, Fragment.Moments side) {}
+public record Pairing(Party caller, Party host, long firstRow, long rows) {
+    /** @param threshold the site certifies its side under this one, whatever its policy has been lowered to since */
+    public record Party(SiteId site, DataVersion version, Fragment.Moments side, int threshold) {}
 
     /** In the order of the product's callers. */
     public static List<Pairing> of(
             MaskedProduct product, Function<SiteId, DataVersion> versions, Map<SiteId, MaskedTerms> optIns) {
-        Party host = new Party(product.host(), versions.apply(product.host()), product.hostSide());
+        Party host = new Party(
+                product.host(),
+                versions.apply(product.host()),
+                product.hostSide(),
+                optIns.get(product.host()).threshold());
         return product.callers().holdings().stream()
                 .map(caller -> new Pairing(
-                        new Party(caller.site(), versions.apply(caller.site()), product.callerSide()),
+                        new Party(
+                                caller.site(),
+                                versions.apply(caller.site()),
+                                product.callerSide(),
+                                optIns.get(caller.site()).threshold()),
                         host,
                         product.callers().firstRowAt(caller.site()),
-                        caller.rows(),
-                        Math.max(
-                                optIns.get(caller.site()).threshold(),
-                                optIns.get(host.site).threshold())))
+                        caller.rows()))
                 .toList();
     }
 
     /** All that decides the result. The host's range does not: it is wherever the caller's keys are. */
     public Lineage name() {
-        Lineage.Builder name = Lineage.of("masked product").add(threshold);
+        Lineage.Builder name = Lineage.of("masked product");
         parties()
-                .forEach(party ->
-                        name.add(party.site.name()).add(party.version.name()).add(party.side.lineage()));
+                .forEach(party -> name.add(party.site.name())
+                        .add(party.version.name())
+                        .add(party.side.lineage())
+                        .add(party.threshold));
         return name.build();
     }
 
@@ -71,7 +78,7 @@ public record Pairing(Party caller, Party host, long firstRow, long rows, int th
                         .map(DatasetName::name)
                         .sorted()
                         .toList())
-                .setThreshold(threshold)
+                .setThreshold(party.threshold)
                 .build();
     }
 }

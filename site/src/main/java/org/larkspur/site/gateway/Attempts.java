@@ -28,7 +28,6 @@ import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +50,9 @@ final class Attempts {
     sealed interface Outcome<T> {}
 
     record Granted<T>(Lease lease, T value) implements Outcome<T> {}
+
+    /** A step that is under way. */
+    record Running(Permit permit, CompletableFuture<List<Verdict>> verdicts) {}
 
     record Refused<T>(Refusal refusal) implements Outcome<T> {}
 
@@ -162,9 +164,13 @@ final class Attempts {
         return leads(term) ? Optional.of(admission.keepPlace(attempt, clock.nanos())) : Optional.empty();
     }
 
-    /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
-    synchronized Outcome<CompletableFuture<List<Verdict>>> step(
-            long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request) {
+    /**
+     * Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart.
+     *
+     * @param leastThreshold binds the step if it is above the policy's
+     */
+    synchronized Outcome<Running> step(
+            long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request, int leastThreshold) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -184,14 +190,26 @@ final class Attempts {
                 _ -> store.pin(purpose.version())
                         .map(pin -> new Lease(purpose.analyst(), subject, pin, memory.lastVerdicts))
                         .orElse(null));
-        Optional<Refusal> objection =
-                lease == null ? Optional.of(Refusal.VERSION_GONE) : objectionTo(lease, purpose, request, terms);
-        return objection.isPresent() ? new Refused<>(objection.get()) : serve(lease, purpose, request, terms);
+        if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
+            return new Refused<>(Refusal.VERSION_GONE);
+        }
+        if (!lease.analyst().equals(purpose.analyst())) {
+            return new Refused<>(Refusal.MALFORMED);
+        }
+        Permit permit = new Permit(
+                policy,
+                lease.analyst(),
+                lease.subject(),
+                lease.snapshot(),
+                lease.reading(request.datasets()),
+                Math.max(terms.threshold(), leastThreshold),
+                policy.approvals());
+        Optional<Refusal> objection = permit.objection();
+        return objection.isPresent() ? new Refused<>(objection.get()) : serve(lease, purpose, request, permit);
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
-    private Outcome<CompletableFuture<List<Verdict>>> serve(
-            Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
+    private Outcome<Running> serve(Lease lease, Purpose purpose, DecodedWork request, Permit permit) {
         AttemptId attempt = purpose.stamp().attempt();
         lease.noteStep(
                 purpose.stamp().step(),
@@ -199,35 +217,20 @@ final class Attempts {
                         .filter(lease.snapshot().tables()::containsKey)
                         .toList());
         lease.renew(clock.nanos());
-        Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
+        if (lease.noteThreshold(permit.threshold())) {
+            // The filters within a kept value were judged only as it was made.
+            discard(attempt);
+        }
+        Lease.Question question =
+                new Lease.Question(purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages());
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
         if (known.isPresent()) {
-            return new Granted<>(lease, known.get());
+            return new Granted<>(lease, new Running(permit, known.get()));
         }
         Admission.Need need = request.needOn(lease.snapshot());
         return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
-                ? new Granted<>(lease, evaluate(attempt, lease, question, request, need))
+                ? new Granted<>(lease, new Running(permit, evaluate(attempt, lease, question, request, need)))
                 : new Busy<>();
-    }
-
-    private Optional<Refusal> objectionTo(Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
-        if (!lease.snapshot().version().equals(purpose.version())) {
-            return Optional.of(Refusal.VERSION_GONE);
-        }
-        if (!lease.analyst().equals(purpose.analyst())) {
-            return Optional.of(Refusal.MALFORMED);
-        }
-        if (!lease.subject().map(policy.approvals()::admit).orElse(!terms.needsApprovals())) {
-            return Optional.of(Refusal.NOT_ADMITTED);
-        }
-        for (DatasetName dataset : lease.reading(request.datasets())) {
-            Table table = lease.snapshot().tables().get(dataset);
-            Optional<Refusal> objection = table == null ? Optional.empty() : terms.objectionTo(table.holding());
-            if (objection.isPresent()) {
-                return objection;
-            }
-        }
-        return Optional.empty();
     }
 
     /**
@@ -314,7 +317,7 @@ final class Attempts {
         suspects.begin(attempt.job());
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            ScreenedWork screening = ScreenedWork.of(request.work(), policy.approvals(), lease.subject());
+            ScreenedWork screening = ScreenedWork.of(request.work(), question.approvals(), lease.subject());
             verdicts = screening.completed(evaluator.evaluate(
                     attempt,
                     lease.analyst(),

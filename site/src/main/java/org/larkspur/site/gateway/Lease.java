@@ -11,13 +11,14 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.memory.Quota;
+import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Snapshot;
 
 /** One attempt's claim on this site: a pinned version, and whatever the scan keeps for it. */
 final class Lease {
     /** What determines a step's verdicts, given the lease's version. */
-    record Question(long step, int threshold, List<Lineage> fragments) {}
+    record Question(long step, int threshold, Approvals approvals, List<Lineage> fragments) {}
 
     private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {}
 
@@ -29,6 +30,7 @@ final class Lease {
     private final Set<DatasetName> read = new HashSet<>();
     private long renewedAt;
     private long nextStep;
+    private int lastThreshold = Integer.MAX_VALUE;
     private boolean lapsed;
 
     private volatile boolean ended;
@@ -51,6 +53,7 @@ final class Lease {
         next.read.addAll(read);
         next.renewedAt = renewedAt;
         next.nextStep = nextStep;
+        next.lastThreshold = lastThreshold;
 
         end();
         return next;
@@ -93,6 +96,13 @@ final class Lease {
     void noteStep(long step, List<DatasetName> datasets) {
         nextStep = Math.max(nextStep, step + 1);
         read.addAll(datasets);
+    }
+
+    /** @return whether the attempt's last step was judged under a lower one */
+    boolean noteThreshold(int threshold) {
+        boolean raised = threshold > lastThreshold;
+        lastThreshold = threshold;
+        return raised;
     }
 
     long nextStep() {

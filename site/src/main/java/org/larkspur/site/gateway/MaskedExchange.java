@@ -64,11 +64,15 @@ public interface MaskedExchange extends AutoCloseable {
     /** What the site announces. Empty unless its policy opts in. */
     Optional<MaskedTerms> terms();
 
-    /** Why a step that builds or reuses a masked product is refused before a row is read, if it is. */
-    Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work);
+    /** Why the site takes no part in this product now, if it does not. */
+    Optional<Refusal> objectionTo(Wire.Deal deal, Purpose purpose, Work work);
+
+    /** Why a product that was built earlier may not be used now, if it may not. */
+    Optional<Refusal> objectionTo(Wire.Reuse reuse);
 
     /**
-     * Does not block. The future fails with {@link Declined} for a refusal, and is cancelled if the site has no room.
+     * Does not block. The future fails with {@link Declined} for a refusal, or with {@link PeerLost}, and is cancelled if the
+     * site has no room.
      *
      * @param gate the verdict on the work's one fragment
      * @param wanted whether anyone still waits for this try

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.Lineage;
@@ -14,7 +13,6 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Declined;
-import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Purpose;
 
@@ -41,13 +39,25 @@ final class MaskedSteps {
 
     /** Why the step is refused before a row is read, if it is. */
     Optional<Refusal> objectionTo(Wire.Step step, Purpose purpose, Work work) {
-        if (!step.hasDeal() && step.getReusesCount() == 0) {
-            return Optional.empty();
+        if (!step.hasDeal()) {
+            return objectionTo(step.getReusesList());
         }
-        return joins.isEmpty() ? Optional.of(Refusal.NOT_OPTED_IN) : joins.get().objectionTo(step, purpose, work);
+        return joins.isEmpty()
+                ? Optional.of(Refusal.NOT_OPTED_IN)
+                : joins.get().objectionTo(step.getDeal(), purpose, work);
     }
 
-    void start(Wire.Deal deal, Purpose purpose, Work work, Lease lease, CompletableFuture<List<Verdict>> verdicts) {
+    /** Why products that were built earlier may not be used now, if they may not. */
+    Optional<Refusal> objectionTo(List<Wire.Reuse> reuses) {
+        return reuses.stream()
+                .map(reuse -> joins.isEmpty()
+                        ? Optional.of(Refusal.NOT_OPTED_IN)
+                        : joins.get().objectionTo(reuse))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    void start(Wire.Deal deal, Purpose purpose, Work work, Lease lease, Attempts.Running step) {
         Stamp stamp = purpose.stamp();
         Purpose logged = MaskedExchange.logged(purpose, deal);
         Lineage side = work.fragments().getFirst().lineage();
@@ -55,22 +65,30 @@ final class MaskedSteps {
         BooleanSupplier wanted =
                 () -> stamp.equals(running.get(stamp.attempt())) && !lease.hasEnded() && !outbox.isClosed();
         var _ = joins.orElseThrow()
-                .multiply(deal, purpose, work, verdicts.thenApply(List::getFirst), wanted)
+                .multiply(deal, purpose, work, step.verdicts().thenApply(List::getFirst), wanted)
                 .whenComplete((share, failure) -> {
                     boolean due = wanted.getAsBoolean();
                     running.remove(stamp.attempt(), stamp);
                     if (!site.mayServe()) {
                         outbox.close();
                     } else if (due) {
-                        outbox.post(
-                                failure == null
-                                        ? OutgoingMessage.share(coordinator, stamp, logged, side, share)
-                                        : refusal(purpose, logged, failure));
+                        Optional<Refusal> objection =
+                                step.permit().objection().or(() -> joins.get().objectionTo(deal, purpose, work));
+                        if (objection.isPresent()) {
+                            outbox.post(OutgoingMessage.refusal(coordinator, stamp, logged, objection.get()));
+                        } else if (failure != null) {
+                            outbox.post(refusal(purpose, logged, failure));
+                        } else {
+                            outbox.post(OutgoingMessage.share(coordinator, stamp, logged, side, share));
+                        }
                     }
                 });
     }
 
     private OutgoingMessage refusal(Purpose purpose, Purpose logged, Throwable failure) {
+        if (failure instanceof PeerLost lost) {
+            return OutgoingMessage.peerLost(coordinator, purpose.stamp(), logged, lost.silence());
+        }
         return failure instanceof CancellationException
                 ? OutgoingMessage.busy(coordinator, purpose)
                 : OutgoingMessage.refusal(coordinator, purpose.stamp(), logged, (Refusal)

@@ -1,6 +1,7 @@
 package org.larkspur.site.gateway;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -129,6 +130,12 @@ final class OutgoingMessage {
     /** For a masked product, whose reply has the step's stamp, and whose line names the job that asked. */
     static OutgoingMessage refusal(String to, Stamp stamp, Purpose purpose, Refusal refusal) {
         return control(to, refusal.name(), purpose, stamped(stamp).setRefused(refusal.name()));
+    }
+
+    static OutgoingMessage peerLost(String to, Stamp stamp, Purpose purpose, Optional<Duration> silence) {
+        Wire.PeerLost.Builder lost = Wire.PeerLost.newBuilder().setHeard(silence.isPresent());
+        silence.map(Duration::toSeconds).ifPresent(lost::setSilentSeconds);
+        return control(to, Refusal.PEER_LOST.name(), purpose, stamped(stamp).setPeerLost(lost));
     }
 
     static OutgoingMessage share(String to, Stamp stamp, Purpose purpose, Lineage side, AdditiveShare share) {

@@ -79,7 +79,14 @@ final class Steps {
         if (objection.isPresent()) {
             refusals.refuse(purpose, objection.get());
         } else if (step.hasDeal()) {
-            refusals.granted(attempts.step(step.getTerm(), purpose, subjectOf(step), decoded.get()), purpose)
+            refusals.granted(
+                            attempts.step(
+                                    step.getTerm(),
+                                    purpose,
+                                    subjectOf(step),
+                                    decoded.get(),
+                                    step.getDeal().getThreshold()),
+                            purpose)
                     .ifPresent(grant -> masked.start(step.getDeal(), purpose, work, grant.lease(), grant.value()));
         } else {
             evaluate(step, purpose, decoded.get());
@@ -87,14 +94,14 @@ final class Steps {
     }
 
     private void evaluate(Wire.Step step, Purpose purpose, DecodedWork work) {
-        List<Lineage> fragments = work.lineages();
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
-        refusals.granted(attempts.step(step.getTerm(), purpose, subjectOf(step), work), purpose)
+        refusals.granted(attempts.step(step.getTerm(), purpose, subjectOf(step), work, 0), purpose)
                 .ifPresent(grant -> grant.value()
+                        .verdicts()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
-                                answer(purpose, fragments, verdicts, inFull, reuses);
+                                answer(purpose, grant.value().permit(), work, verdicts, inFull, reuses);
                             }
                         })
                         .exceptionally(failure -> {
@@ -122,11 +129,22 @@ final class Steps {
         }
     }
 
+    /** The policy may have changed during the scan. Under a higher threshold the step is asked, and judged, again. */
     private synchronized void answer(
-            Purpose purpose, List<Lineage> fragments, List<Verdict> verdicts, boolean inFull, List<Wire.Reuse> reuses) {
+            Purpose purpose,
+            Permit permit,
+            DecodedWork work,
+            List<Verdict> judged,
+            boolean inFull,
+            List<Wire.Reuse> reuses) {
+        Optional<Refusal> objection = permit.objection().or(() -> masked.objectionTo(reuses));
+        List<Verdict> verdicts = permit.covered(work.work().fragments(), judged);
         if (!site.mayServe()) {
             outbox.close();
-        } else if (verdicts.stream().anyMatch(OutgoingMessage::isBulky) && !outbox.hasRoomFor(verdicts)) {
+        } else if (objection.isPresent()) {
+            refusals.refuse(purpose, objection.get());
+        } else if (permit.isOutdated()
+                || (verdicts.stream().anyMatch(OutgoingMessage::isBulky) && !outbox.hasRoomFor(verdicts))) {
             outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
             for (Verdict verdict : verdicts) {
@@ -135,7 +153,7 @@ final class Steps {
                     break;
                 }
             }
-            outbox.post(OutgoingMessage.answers(coordinator, purpose, fragments, verdicts, sentTables, inFull)
+            outbox.post(OutgoingMessage.answers(coordinator, purpose, work.lineages(), verdicts, sentTables, inFull)
                     .confirming(coordinator, purpose, reuses));
         }
     }

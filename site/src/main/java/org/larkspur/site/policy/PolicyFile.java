@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The policy as its owner last saved it. A change binds the very next request. While the file is missing or broken,
+ * The policy as its owner last saved it. A change binds the very next message. While the file is missing or broken,
  * nobody is admitted.
  */
 public final class PolicyFile {

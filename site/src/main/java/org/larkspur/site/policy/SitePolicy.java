@@ -70,6 +70,11 @@ public record SitePolicy(
         return maskedJoinsWith.contains(ALL) || maskedJoinsWith.contains(peer.name());
     }
 
+    /** The same terms, with a threshold of at least so many rows. */
+    public SitePolicy raisedTo(int rows) {
+        return rows > threshold ? new SitePolicy(rows, analysts, datasets, scripts, maskedJoinsWith) : this;
+    }
+
     public SitePolicy withMaskedJoins(Set<String> peers) {
         return new SitePolicy(threshold, analysts, datasets, scripts, peers);
     }

@@ -1,0 +1,37 @@
+package org.larkspur.coordinator.federation;
+
+import org.larkspur.protocol.link.AwakeClock;
+
+/**
+ * Ends a masked build whose link always comes back, but never stays up for long enough. A try that lasts twice as long as
+ * any before it counts as progress.
+ */
+final class FutileTries {
+    private static final int MOST = 20;
+
+    private final AwakeClock clock;
+    private long longest = -1;
+    private long since;
+    private int count;
+
+    FutileTries(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    /**
+     * Counts a try that has just broken off.
+     *
+     * @return whether to give up, for which no fault of under two minutes is enough
+     */
+    boolean add(long begun) {
+        long lasted = clock.nanos() - begun;
+        if (lasted > 2 * longest) {
+            longest = lasted;
+            since = clock.nanos();
+            count = 0;
+        } else {
+            count++;
+        }
+        return count >= MOST && clock.hasPassed(FailureDetector.UNREACHABLE, since);
+    }
+}

@@ -1,0 +1,95 @@
+package org.larkspur.coordinator.federation;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.larkspur.protocol.link.AwakeClock;
+
+/**
+ * For how long one site has been unable to reach another, going by all their masked builds. The coordinator hears only of
+ * tries that have ended, so an outage lasts for as long as one failure follows another.
+ */
+final class PeerOutage {
+    /** The pair is given up if a try that begins so far into an outage cannot connect. */
+    private static final Duration LONGEST = Duration.ofSeconds(120);
+
+    private static final Duration TO_CONNECT = Duration.ofSeconds(15);
+
+    /** Short, since the promise leaves ten seconds in which to end the jobs. */
+    private static final Duration TO_CONNECT_AT_LAST = Duration.ofSeconds(5);
+
+    /** Longer than any try takes that cannot connect. With no failure for so long, the link works or nobody has tried it. */
+    static final Duration LAPSES = Duration.ofSeconds(40);
+
+    private final AwakeClock clock;
+    private long since;
+    private OptionalLong lastFailure = OptionalLong.empty();
+    private OptionalLong givenUp = OptionalLong.empty();
+    private Optional<Object> prober = Optional.empty();
+
+    PeerOutage(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    synchronized boolean lasts() {
+        return lastFailure.isPresent() && !clock.hasPassed(LAPSES, lastFailure.getAsLong());
+    }
+
+    /** Whether the builds that were under way at that time have failed. */
+    synchronized boolean wasGivenUpSince(long nanos) {
+        return givenUp.isPresent() && givenUp.getAsLong() >= nanos;
+    }
+
+    /** Whether this build is the one to try the link. */
+    synchronized boolean beginProbe(Object build) {
+        if (prober.isPresent()) {
+            return false;
+        }
+        prober = Optional.of(build);
+        return true;
+    }
+
+    synchronized void endProbe(Object build) {
+        prober = prober.filter(other -> !other.equals(build));
+    }
+
+    /** For the next try. No wait runs far past the deadline, so that the deciding try begins on time. */
+    synchronized Duration timeToConnect() {
+        if (!lasts()) {
+            return TO_CONNECT;
+        }
+        long left = since + LONGEST.toNanos() - clock.nanos();
+        return left <= 0
+                ? TO_CONNECT_AT_LAST
+                : Duration.ofNanos(Math.clamp(left, AwakeClock.TICK.toNanos(), TO_CONNECT.toNanos()));
+    }
+
+    /** A try has run to its end. */
+    synchronized void end() {
+        lastFailure = OptionalLong.empty();
+        since = clock.nanos();
+    }
+
+    /** A try broke off, in which the two had heard each other until so long ago. */
+    synchronized void brokeOff(Duration silence) {
+        failed(clock.nanos() - silence.toNanos());
+    }
+
+    /** A try that took longer than the wait for a connection was held up by something else, such as a paused site. */
+    synchronized void couldNotConnect(long begun) {
+        boolean goesOn = lasts();
+        failed(goesOn ? since : Math.max(begun, clock.nanos() - TO_CONNECT.toNanos()));
+        if (goesOn && begun - since >= LONGEST.toNanos()) {
+            givenUp = lastFailure;
+        }
+    }
+
+    private void failed(long apartSince) {
+        if (!lasts()) {
+            // An earlier outage's probe may still be streaming.
+            prober = Optional.empty();
+        }
+        since = Math.max(since, apartSince);
+        lastFailure = OptionalLong.of(clock.nanos());
+    }
+}

@@ -1,0 +1,114 @@
+package org.larkspur.coordinator.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.link.Scheduler;
+
+/** When two sites that lose each other are given up. */
+class PeerOutageTest {
+    private long now;
+    private final AwakeClock clock = new AwakeClock(new Scheduler() {
+        @Override
+        public long nanos() {
+            return now;
+        }
+
+        @Override
+        public Instant now() {
+            return Instant.EPOCH.plusNanos(now);
+        }
+
+        @Override
+        public Repetition every(Duration period, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+    });
+    private final PeerOutage outage = new PeerOutage(clock);
+
+    @Test
+    void aLinkThatNeverWorksIsGivenUpBetween120And130Seconds() {
+        assertThat(secondsUntilGivenUp()).isBetween(120L, 129L);
+    }
+
+    @Test
+    void theTimeSpentStreamingDoesNotCountButTheSilenceBeforeTheBreakDoes() {
+        pass(Duration.ofSeconds(500));
+        outage.brokeOff(Duration.ofSeconds(60));
+
+        assertThat(secondsUntilGivenUp()).isBetween(60L, 69L);
+    }
+
+    @Test
+    void anyContactStartsTheClockAgain() {
+        for (int outages = 0; outages < 3; outages++) {
+            for (int tries = 0; tries < 7; tries++) {
+                failToConnect();
+            }
+            outage.brokeOff(Duration.ZERO);
+        }
+
+        assertThat(secondsUntilGivenUp()).isBetween(120L, 129L);
+    }
+
+    @Test
+    void anOutageThatNobodyHasTriedSinceIsForgotten() {
+        failToConnect();
+        pass(Duration.ofMinutes(10));
+
+        assertThat(outage.lasts()).isFalse();
+        assertThat(secondsUntilGivenUp()).isBetween(120L, 129L);
+    }
+
+    @Test
+    void aTryThatAPausedSiteHeldUpIsNoOutageOfTheLink() {
+        pass(Duration.ofSeconds(115));
+        outage.couldNotConnect(0);
+
+        assertThat(secondsUntilGivenUp()).isGreaterThan(100);
+    }
+
+    @Test
+    void aBuildThatBeginsAfterTheVerdictGetsATryOfItsOwn() {
+        secondsUntilGivenUp();
+
+        assertThat(outage.wasGivenUpSince(now)).isFalse();
+        assertThat(secondsUntilGivenUp()).isLessThan(10);
+    }
+
+    @Test
+    void aLinkThatNeverStaysUpEndsTheBuildButNotWithinTwoMinutes() {
+        FutileTries futile = new FutileTries(clock);
+        long begun;
+        do {
+            begun = now;
+            pass(Duration.ofSeconds(1));
+        } while (!futile.add(begun));
+
+        assertThat(Duration.ofNanos(now).toSeconds()).isBetween(120L, 129L);
+    }
+
+    private long secondsUntilGivenUp() {
+        long begun = now;
+        while (!outage.wasGivenUpSince(begun)) {
+            failToConnect();
+        }
+        return Duration.ofNanos(now - begun).toSeconds();
+    }
+
+    private void failToConnect() {
+        long begun = now;
+        pass(outage.timeToConnect());
+        outage.couldNotConnect(begun);
+        pass(Duration.ofSeconds(1));
+    }
+
+    private void pass(Duration span) {
+        for (long end = now + span.toNanos(); now < end; clock.tick()) {
+            now = Math.min(end, now + AwakeClock.TICK.toNanos());
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.larkspur.site.gateway;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.gate.Verdict;
+import org.larkspur.site.policy.Approvals;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * All that a step needs of the policy. It is checked before a row is read, and again before the reply leaves, since a scan
+ * may take minutes. It takes none of the gateway's locks, so a scan thread may ask.
+ *
+ * @param datasets all that the attempt has read, with this step's
+ * @param threshold that under which the step is judged
+ * @param approvals those against which its fragments are screened
+ */
+record Permit(
+        PolicyFile policy,
+        AnalystId analyst,
+        Optional<Lineage> subject,
+        Snapshot snapshot,
+        Set<DatasetName> datasets,
+        int threshold,
+        Approvals approvals) {
+
+    /** Why the policy of this moment refuses the whole step, if it does. */
+    Optional<Refusal> objection() {
+        SitePolicy terms = policy.current();
+        if (!terms.admits(analyst) || !subject.map(policy.approvals()::admit).orElse(!terms.needsApprovals())) {
+            return Optional.of(Refusal.NOT_ADMITTED);
+        }
+        for (DatasetName dataset : datasets) {
+            Table table = snapshot.tables().get(dataset);
+            Optional<Refusal> objection =
+                    table == null ? Optional.empty() : terms.raisedTo(threshold).objectionTo(table.holding());
+            if (objection.isPresent()) {
+                return objection;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether the step's verdicts were reached under a threshold that has since been raised. */
+    boolean isOutdated() {
+        return policy.current().threshold() > threshold;
+    }
+
+    /** The verdicts, less those that the approvals of this moment no longer cover. */
+    List<Verdict> covered(List<Fragment> fragments, List<Verdict> verdicts) {
+        Approvals now = policy.approvals();
+        return now.equals(approvals)
+                ? verdicts
+                : IntStream.range(0, verdicts.size())
+                        .mapToObj(
+                                i -> now.objectionTo(subject, fragments.get(i)).orElse(verdicts.get(i)))
+                        .toList();
+    }
+}
