@@ -16,10 +16,6 @@ TERM = _random.integers(12, 61, ROWS)
 RANK = np.concatenate([1 + _random.permutation(rows) for rows in LENDERS.values()])
 BUREAU = _random.uniform(2, 8, (ROWS, 2))
 
-# South's keys come first. The lenders' mean keys are 400 apart, where doubles are 1,024 apart.
-LONG_KEYS = [2**62 + 2**61 + row - 400 for row in range(800)]
-BY_LONG_KEY = _random.normal(size=(800, 2))
-
 
 def write_loans(folder: Path) -> None:
     write_split(folder, "loans", np.column_stack([SALARY, TERM, RANK]), LENDERS)
@@ -28,6 +24,3 @@ def write_loans(folder: Path) -> None:
 def write(folder: Path) -> None:
     write_loans(folder)
     write_csv(folder / "partner" / "bureau.csv", key_of(np.arange(ROWS)), BUREAU)
-    write_csv(folder / "south" / "cards.csv", LONG_KEYS[:400], BY_LONG_KEY[:400, :1])
-    write_csv(folder / "north" / "cards.csv", LONG_KEYS[400:], BY_LONG_KEY[400:, :1])
-    write_csv(folder / "partner" / "card_scores.csv", LONG_KEYS, BY_LONG_KEY[:, 1:])

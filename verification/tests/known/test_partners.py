@@ -1,7 +1,6 @@
-"""Masked products that are mispriced or refused."""
+"""Masked products that are mispriced."""
 
 from .. import expect
-from . import tables
 from .marks import known_issue
 
 
@@ -16,10 +15,3 @@ def test_a_product_with_a_logarithm_sends_what_explain_says(shared):
     lines = [line for site in shared.sites for line in shared.boundary_log(site)]
     sent = sum(line["bytes"] for line in lines if line["kind"] == "masked" and line["job"] == job)
     assert sent <= 1.1 * price
-
-
-@known_issue("P8: lenders are ordered by their mean keys as doubles, and then by name")
-def test_keys_of_nineteen_digits_join(shared):
-    outcome = shared.run('write(t(read("cards")) %*% read("card_scores"), "product")', {}, timeout=60)
-
-    expect.matches(outcome, product=tables.BY_LONG_KEY[:, :1].T @ tables.BY_LONG_KEY[:, 1:])

@@ -10,7 +10,9 @@ import org.larkspur.algebra.id.SiteId;
 public record FederationMap(DatasetName dataset, List<Holding> holdings) {
     public FederationMap {
         holdings = holdings.stream()
-                .sorted(Comparator.comparingDouble(Holding::meanKey).thenComparing(Holding::site))
+                .sorted(Comparator.comparingDouble(Holding::meanKey)
+                        .thenComparingLong(Holding::meanKeyRest)
+                        .thenComparing(Holding::site))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.algebra.catalog;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import org.larkspur.algebra.id.DatasetName;
@@ -10,8 +11,15 @@ import org.larkspur.algebra.id.SiteId;
  *
  * @param meanKey puts the sites in order, since no single key may leave; it is coarsely rounded, and NaN if the rows have
  *     no keys
+ * @param meanKeyRest what a double cannot hold of that, which for keys of 16 digits or more may be all that two sites differ in
  */
-public record Holding(SiteId site, DatasetName dataset, Schema schema, long rows, double meanKey, KeyDigest keys) {
+public record Holding(
+        SiteId site, DatasetName dataset, Schema schema, long rows, double meanKey, long meanKeyRest, KeyDigest keys) {
+    /** For a mean key that is a double. */
+    public Holding(SiteId site, DatasetName dataset, Schema schema, long rows, double meanKey, KeyDigest keys) {
+        this(site, dataset, schema, rows, meanKey, 0, keys);
+    }
+
     /** For columns that are all numbers. */
     public Holding(SiteId site, DatasetName dataset, List<String> columns, long rows, double meanKey, KeyDigest keys) {
         this(site, dataset, Schema.numeric(columns), rows, meanKey, keys);
@@ -21,10 +29,17 @@ public record Holding(SiteId site, DatasetName dataset, Schema schema, long rows
      * Rounded down as coarsely as is sure to leave it within the keys' range, which is all that putting sites in order
      * takes. Two exact means would give away a key that only one of them included.
      */
-    public static double meanKeyOf(BigInteger sum, long count, long least) {
+    public static long meanKeyOf(BigInteger sum, long count, long least) {
         BigInteger mean = sum.divide(BigInteger.valueOf(count));
         int digits = Math.max(0, mean.subtract(BigInteger.valueOf(least)).bitLength() - 1);
-        return mean.shiftRight(digits).shiftLeft(digits).doubleValue();
+        return mean.shiftRight(digits).shiftLeft(digits).longValueExact();
+    }
+
+    /** What is left of a mean key, once the nearest double has been taken off. */
+    public static long restOf(long meanKey) {
+        return BigDecimal.valueOf(meanKey)
+                .subtract(new BigDecimal((double) meanKey))
+                .longValueExact();
     }
 
     public boolean hasKeys() {

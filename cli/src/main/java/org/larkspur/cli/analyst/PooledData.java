@@ -131,12 +131,14 @@ final class PooledData {
             }
             rows.sort(Comparator.comparingLong(Row::key));
             BigInteger sum = keys.stream().map(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
+            long meanKey = source.hasKeys() ? Holding.meanKeyOf(sum, rows.size(), rows.getFirst().key) : 0;
             return new Holding(
                     new SiteId(file.site()),
                     new DatasetName(file.dataset()),
                     source.schema(),
                     rows.size(),
-                    source.hasKeys() ? Holding.meanKeyOf(sum, rows.size(), rows.getFirst().key) : Double.NaN,
+                    source.hasKeys() ? (double) meanKey : Double.NaN,
+                    Holding.restOf(meanKey),
                     KeyDigest.EMPTY);
         } catch (ImportException refused) {
             throw new CommandFailure(refused.in(file.path()).getMessage());

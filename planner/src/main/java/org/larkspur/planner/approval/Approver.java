@@ -127,8 +127,14 @@ public final class Approver {
     private static Catalog grown(Catalog catalog) {
         return new Catalog(catalog.datasets().stream()
                 .flatMap(map -> map.holdings().stream())
-                .map(old ->
-                        new Holding(old.site(), old.dataset(), old.schema(), 3 * old.rows(), old.meanKey(), old.keys()))
+                .map(old -> new Holding(
+                        old.site(),
+                        old.dataset(),
+                        old.schema(),
+                        3 * old.rows(),
+                        old.meanKey(),
+                        old.meanKeyRest(),
+                        old.keys()))
                 .toList());
     }
 }

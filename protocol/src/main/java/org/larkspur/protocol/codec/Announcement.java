@@ -67,6 +67,7 @@ public record Announcement(
                     schemaOf(holding),
                     holding.getRows(),
                     holding.getMeanKey(),
+                    holding.getMeanKeyRest(),
                     new KeyDigest(holding.getKeysHigh(), holding.getKeysLow())));
         }
         List<Withheld> withheld = announcement.getWithheldList().stream()
@@ -188,6 +189,7 @@ public record Announcement(
                 .putAllTypes(typesOf(holding.schema()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
+                .setMeanKeyRest(holding.meanKeyRest())
                 .setKeysHigh(holding.keys().high())
                 .setKeysLow(holding.keys().low());
     }

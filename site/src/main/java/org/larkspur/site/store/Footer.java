@@ -28,6 +28,7 @@ record Footer(
         Schema schema,
         long rows,
         double meanKey,
+        long meanKeyRest,
         KeyDigest keys,
         long secretMark,
         List<ColumnStatistics> statistics,
@@ -69,6 +70,9 @@ record Footer(
             for (String level : column.levels()) {
                 out.writeUTF(level);
             }
+        }
+        if (meanKeyRest != 0) {
+            out.writeLong(meanKeyRest);
         }
         byte[] body = bytes.toByteArray();
         out.writeInt(body.length);
@@ -118,15 +122,9 @@ record Footer(
         for (int block = 0; block < checksums.length; block++) {
             checksums[block] = in.readInt();
         }
-        return new Footer(
-                id,
-                in.available() == 0 ? Schema.numeric(columns) : typed(columns, in),
-                rows,
-                meanKey,
-                keys,
-                secretMark,
-                statistics,
-                checksums);
+        Schema schema = in.available() == 0 ? Schema.numeric(columns) : typed(columns, in);
+        long meanKeyRest = in.available() == 0 ? 0 : in.readLong();
+        return new Footer(id, schema, rows, meanKey, meanKeyRest, keys, secretMark, statistics, checksums);
     }
 
     /** A footer that was written before columns had kinds ends without them. */

@@ -48,7 +48,7 @@ final class KeyTally {
         return digest;
     }
 
-    double mean() {
+    long mean() {
         return Holding.meanKeyOf(sum, count, least);
     }
 }

@@ -15,7 +15,8 @@ final class MappedTable implements StoredTable {
         Footer footer = file.footer();
 
         this.file = file;
-        this.holding = new Holding(site, dataset, footer.schema(), footer.rows(), footer.meanKey(), footer.keys());
+        this.holding = new Holding(
+                site, dataset, footer.schema(), footer.rows(), footer.meanKey(), footer.meanKeyRest(), footer.keys());
     }
 
     @Override

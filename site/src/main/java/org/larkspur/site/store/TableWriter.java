@@ -18,6 +18,7 @@ import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.view.ColumnStatistics;
@@ -152,7 +153,8 @@ final class TableWriter implements RowSource.Sink {
                 id,
                 schema,
                 rows,
-                hasKeys ? keyTally.mean() : Double.NaN,
+                hasKeys ? (double) keyTally.mean() : Double.NaN,
+                hasKeys ? Holding.restOf(keyTally.mean()) : 0,
                 duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
                 secretMark,
                 statistics,

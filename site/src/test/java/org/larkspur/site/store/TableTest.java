@@ -14,16 +14,21 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.site.source.RowSource;
 
 class TableTest {
@@ -89,6 +94,25 @@ class TableTest {
                         .meanKey());
     }
 
+    /** Doubles are 1,024 apart here. The names alone would put the sites the other way round. */
+    @Test
+    void keysOfNineteenDigitsPutSitesInOrderOnBothSidesOfTheWire() throws Exception {
+        for (long first : new long[] {9_000_000_000_000_000_000L, Long.MIN_VALUE, Long.MAX_VALUE - 400}) {
+            List<Holding> heard = new ArrayList<>();
+            for (String site : List.of("south", "north")) {
+                long from = first + 200 * heard.size();
+                Holding own = holding(site + first, LongStream.range(from, from + 200));
+                Announcement told =
+                        new Announcement(new DataVersion("v"), List.of(own), List.of(), 0, Optional.empty(), false);
+                heard.addAll(
+                        Announcement.decode(new SiteId(site), told.encode()).holdings());
+            }
+
+            assertThat(new FederationMap(LOANS, heard).sites())
+                    .containsExactly(new SiteId("south"), new SiteId("north"));
+        }
+    }
+
     @Test
     void duplicateKeysAndEmptyTablesAreRefused() {
         assertThatThrownBy(() -> holding("twice", LongStream.of(5, 1, 9, 5)))
@@ -106,7 +130,15 @@ class TableTest {
         checksums[checksums.length - 1] = Checksum.of(lastBlock.putDouble(lastBlock.capacity() - 8, 42));
         var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
         Footer footer = new Footer(
-                new TableId("large"), Schema.numeric(List.of("a")), rows, 0, KeyDigest.EMPTY, 0, statistics, checksums);
+                new TableId("large"),
+                Schema.numeric(List.of("a")),
+                rows,
+                0,
+                0,
+                KeyDigest.EMPTY,
+                0,
+                statistics,
+                checksums);
         Path path = root.resolve("large");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {
