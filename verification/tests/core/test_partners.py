@@ -300,3 +300,12 @@ def test_a_logit_across_sites_is_refused_with_what_would_help(joined):
     outcome = joined.run(logit_on_bureau(loss="-y * log(p) - (1 - y) * log(1 - p)"), {})
     expect.fails(outcome, "CROSS_SITE_ROWS")
     assert "log(1 + exp(s)) - y * s" in outcome.error["hint"]
+
+
+def test_a_product_with_a_logarithm_sends_what_explain_says(joined):
+    script = READ + 'write(t(X[, 1]) %*% log(Z ^ 2 + 2), "product")'
+    price = explain(joined, script).body["estimate"]["masked_bytes"]
+
+    job = expect.completes(joined.run(script, {})).job["id"]
+
+    assert sum(line["bytes"] for line in masked_lines(joined, job)) == price

@@ -41,39 +41,16 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
                 .reduce(all, Exposure::and);
     }
 
-    /** Whether engines may disagree on this very step. */
-    static boolean rounds(RowExpr node) {
-        return Perturbation.appliesTo(node.op())
-                && switch (node.op()) {
-                    case RowOp.Binary(BinaryOp function) ->
-                        function == BinaryOp.POWER
-                                && !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
-                                        && Arrays.stream(exponents.values())
-                                                .allMatch(power -> power == 2 || power == -1));
-                    case RowOp.Fold _ ->
-                        node.input(0).cols() > 1 && !isLogical(node.input(0).op());
-                    case RowOp.Product(Matrix factor) ->
-                        Arrays.stream(factor.values())
-                                .anyMatch(weight -> weight != 0 && (factor.rows() > 1 || weight != 1));
-                    default -> true;
-                };
-    }
-
     private static boolean looksRounded(double value) {
         double scaled = value * 256;
         return Double.isFinite(value) && (scaled != Math.rint(scaled) || Math.abs(value) > 0x1p53);
     }
 
     private static boolean makesWhole(RowOp op) {
-        return isLogical(op)
+        return op.isLogical()
                 || (op instanceof RowOp.Fold(RowFold fold)
                         && (fold == RowFold.INDEX_OF_MIN || fold == RowFold.INDEX_OF_MAX))
                 || (op instanceof RowOp.Unary(UnaryOp function) && TO_WHOLES.contains(function));
-    }
-
-    private static boolean isLogical(RowOp op) {
-        return (op instanceof RowOp.Unary unary && unary.function().isLogical())
-                || (op instanceof RowOp.Binary binary && binary.function().isLogical());
     }
 
     /** Whether another engine may have other values here. */
@@ -102,7 +79,7 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
         boolean fractional = node.op() instanceof RowOp.Constant(Matrix row)
                 && Arrays.stream(row.values()).anyMatch(Exposure::looksRounded);
         return new Exposure(
-                beneath.inexact || rounds(node),
+                beneath.inexact || Perturbation.rounds(node),
                 (all.fractional || fractional) && !makesWhole(node.op()),
                 beneath.jumpsAfterInexact,
                 beneath.discontinuities,

@@ -19,6 +19,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
+import org.larkspur.planner.masked.CheckedCopies;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.rewrite.RowMemo;
 
@@ -42,7 +43,6 @@ final class RowProbe {
     /** Its multiples keep their fractions well apart. */
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
-    private static final int LARGE_TABLE = 1024;
     private static final Perturbation AMPLIFIED = new Perturbation(2, true, false);
 
     private final RowMemo<Exposure> exposures = Exposure.memo();
@@ -121,7 +121,7 @@ final class RowProbe {
     private static boolean isLargeTable(Fragment fragment) {
         return fragment instanceof Fragment.KeptGramProduct
                 || (fragment instanceof Fragment.Moments
-                        && (long) fragment.resultRows() * fragment.resultCols() > LARGE_TABLE);
+                        && (long) fragment.resultRows() * fragment.resultCols() > CheckedCopies.LARGE_TABLE);
     }
 
     private static List<Matrix> broadcastsOf(List<Question> questions) {

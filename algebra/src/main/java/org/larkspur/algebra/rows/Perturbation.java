@@ -58,6 +58,24 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         };
     }
 
+    /** Whether engines may disagree on this very step. */
+    public static boolean rounds(RowExpr node) {
+        return appliesTo(node.op())
+                && switch (node.op()) {
+                    case RowOp.Binary(BinaryOp function) ->
+                        function == BinaryOp.POWER
+                                && !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
+                                        && Arrays.stream(exponents.values())
+                                                .allMatch(power -> power == 2 || power == -1));
+                    case RowOp.Fold _ ->
+                        node.input(0).cols() > 1 && !node.input(0).op().isLogical();
+                    case RowOp.Product(Matrix factor) ->
+                        Arrays.stream(factor.values())
+                                .anyMatch(weight -> weight != 0 && (factor.rows() > 1 || weight != 1));
+                    default -> true;
+                };
+    }
+
     /**
      * The form for a recipe with discontinuities. If it is amplified, its errors ignore their operands' last bits. So they
      * are exactly opposite to its mirror image's through any chain of steps, and one of the two crosses each tie.

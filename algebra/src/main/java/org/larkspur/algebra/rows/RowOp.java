@@ -71,6 +71,12 @@ public sealed interface RowOp {
         }
     }
 
+    /** Whether its result can only be 0 or 1. */
+    default boolean isLogical() {
+        return (this instanceof Unary unary && unary.function().isLogical())
+                || (this instanceof Binary binary && binary.function().isLogical());
+    }
+
     /** The operator, but for its rounding. */
     default RowOp unperturbed() {
         return this instanceof Perturbed perturbed ? perturbed.op : this;

@@ -1,14 +1,17 @@
 package org.larkspur.planner.cost;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.linear.TableKey;
+import org.larkspur.planner.masked.CheckedCopies;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.MaskedTraffic;
 import org.larkspur.planner.physical.PlanNode;
@@ -27,7 +30,7 @@ public final class CostTally {
     private final Set<TableKey> atCentre = new HashSet<>();
     private final Set<TableKey> atSites = new HashSet<>();
     private final List<Item> round = new ArrayList<>();
-    private final MaskedTraffic masked = new MaskedTraffic();
+    private final Map<Fragment.Moments, MaskedProduct> unbuilt = new HashMap<>();
     private Estimate total = Estimate.ZERO;
     private long mostRows;
     private double latency;
@@ -102,7 +105,7 @@ public final class CostTally {
         roundHasATable = true;
         Optional<MaskedProduct> product = costs.maskedProductOf(table.extent());
         if (product.isPresent() && !costs.holds(table.extent(), product.get())) {
-            masked.add(product.get());
+            unbuilt.put(table.extent().fragment(), product.get());
         }
         Load load = product.map(
                         built -> Load.ofTable(table.extent(), built.callers()).confirmed())
@@ -154,6 +157,9 @@ public final class CostTally {
     /** Adds the round trip that pins the versions, and one in which sites vouch for what they read, unless they did with a table. */
     public Estimate total() {
         int formalities = needsVouching ? 2 : 1;
+        MaskedTraffic masked = new MaskedTraffic();
+        int perturbedRuns = Load.perturbedRunsFor(total.passes());
+        unbuilt.forEach((table, product) -> masked.add(product, CheckedCopies.of(table, perturbedRuns)));
         double wireTime = masked.seconds(costs::ratesOf);
         long memory = scans ? mostRows * columnsKept * Double.BYTES : 0;
         return total.plus(

@@ -3,6 +3,7 @@ package org.larkspur.planner.cost;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.linear.Coverage;
+import org.larkspur.planner.masked.CheckedCopies;
 
 /**
  * What a fragment, with those of the perturbed runs, asks of each site in a group.
@@ -14,7 +15,7 @@ public record Load(
         FederationMap group, double flopsPerRow, int columnsRead, int columnsKept, double cellsOut, double cellsIn) {
     /** How many perturbed runs the accuracy check affords a plan. Each asks again whatever rests on broadcast values. */
     public static int perturbedRunsFor(long passes) {
-        return passes <= 20 ? 2 : 1;
+        return passes <= 20 ? CheckedCopies.MOST_PERTURBED_RUNS : 1;
     }
 
     public static Load ofTable(Coverage table, FederationMap group) {

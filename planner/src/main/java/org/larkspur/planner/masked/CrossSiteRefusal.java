@@ -1,8 +1,8 @@
 package org.larkspur.planner.masked;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ByteSize;
@@ -31,10 +31,11 @@ public final class CrossSiteRefusal {
 
     /** @param products all that the script would need, as far as that is known */
     public static LarkspurException forWantOfOptIn(
-            Fragment fragment, Collection<MaskedProduct> products, SiteGroups groups) {
+            Fragment fragment, Map<Fragment.Moments, MaskedProduct> products, SiteGroups groups) {
         MaskedTraffic traffic = new MaskedTraffic();
-        products.forEach(traffic::add);
-        List<SiteId> holdouts = products.stream()
+        products.forEach(
+                (table, product) -> traffic.add(product, CheckedCopies.of(table, CheckedCopies.MOST_PERTURBED_RUNS)));
+        List<SiteId> holdouts = products.values().stream()
                 .flatMap(product -> product.holdouts(groups.optIns()).stream())
                 .distinct()
                 .toList();

@@ -15,9 +15,9 @@ public final class MaskedTraffic {
     private final Map<SiteId, Long> sent = new HashMap<>();
     private final Map<SiteId, Long> received = new HashMap<>();
 
-    public void add(MaskedProduct product) {
+    public void add(MaskedProduct product, int copies) {
         for (Holding caller : product.callers().holdings()) {
-            long column = caller.rows() * CELL_BYTES;
+            long column = caller.rows() * CELL_BYTES * copies;
             carry(caller.site(), product.host(), column * product.callerSide().resultRows());
             carry(product.host(), caller.site(), column * product.hostSide().resultRows());
         }

@@ -1,6 +1,7 @@
 package org.larkspur.planner.physical;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -115,9 +116,8 @@ public final class Lowering {
                     .needs()
                     .forEach(need -> tables.merge(need.key(), need, Coverage::union));
         }
-        List<MaskedProduct> products = tables.values().stream()
-                .flatMap(table -> masked(table).stream())
-                .toList();
+        Map<Fragment.Moments, MaskedProduct> products = new LinkedHashMap<>();
+        tables.values().forEach(table -> masked(table).ifPresent(product -> products.put(table.fragment(), product)));
         return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
                 .at(first.origin().line());
     }

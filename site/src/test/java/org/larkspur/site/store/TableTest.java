@@ -100,7 +100,7 @@ class TableTest {
         for (long first : new long[] {9_000_000_000_000_000_000L, Long.MIN_VALUE, Long.MAX_VALUE - 400}) {
             List<Holding> heard = new ArrayList<>();
             for (String site : List.of("south", "north")) {
-                long from = first + 200 * heard.size();
+                long from = first + 200L * heard.size();
                 Holding own = holding(site + first, LongStream.range(from, from + 200));
                 Announcement told =
                         new Announcement(new DataVersion("v"), List.of(own), List.of(), 0, Optional.empty(), false);
