@@ -121,8 +121,9 @@ final class PeerConnection implements AutoCloseable {
         return input.silenceBeforeTheEnd();
     }
 
+    /** After the peer has hung up, this site gets a moment in which to finish, or to come to a refusal of its own. */
     boolean isDead() {
-        return input.hasBeenSilentFor(DEAD);
+        return input.hasBeenSilentFor(input.hasEnded() ? KEEP_ALIVE : DEAD);
     }
 
     boolean isOpen() {

@@ -91,6 +91,10 @@ final class PeerInput extends InputStream {
         return pieces.isEmpty() && clock.hasPassed(span, silentSince);
     }
 
+    synchronized boolean hasEnded() {
+        return end.isPresent();
+    }
+
     synchronized Duration silenceBeforeTheEnd() {
         long until = end.isPresent() ? endedAt : clock.nanos();
         return Duration.ofNanos(pieces.isEmpty() ? Math.max(0, until - silentSince) : 0);

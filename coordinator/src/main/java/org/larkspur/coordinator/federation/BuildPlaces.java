@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Pairing;
 
@@ -13,17 +14,24 @@ final class BuildPlaces {
     private static final int PLACES_AT_A_SITE = 20;
     private static final int COLUMNS_IN_A_PLACE = 512;
 
-    interface Held extends AutoCloseable {
+    /** Closing it again does nothing. */
+    final class Held implements AutoCloseable {
+        private final Map<Semaphore, Integer> places = new HashMap<>();
+
         @Override
-        void close();
+        public synchronized void close() {
+            places.forEach(Semaphore::release);
+            places.clear();
+            holders.remove(this);
+        }
     }
 
     private final Map<SiteId, Semaphore> room = new ConcurrentHashMap<>();
+    private final Map<Held, Pairing> holders = new ConcurrentHashMap<>();
 
     /** Room is taken in the order of the sites' names, so that no two builds can wait for each other. */
     Held take(Pairing pairing) throws InterruptedException {
-        Map<Semaphore, Integer> held = new HashMap<>();
-        Held all = () -> held.forEach(Semaphore::release);
+        Held held = new Held();
         try {
             for (Pairing.Party party : pairing.parties().stream()
                     .sorted(Comparator.comparing(Pairing.Party::site))
@@ -31,12 +39,22 @@ final class BuildPlaces {
                 Semaphore places = room.computeIfAbsent(party.site(), _ -> new Semaphore(PLACES_AT_A_SITE, true));
                 int needed = 1 + 2 * (party.side().resultRows() / COLUMNS_IN_A_PLACE);
                 places.acquire(needed);
-                held.put(places, needed);
+                held.places.put(places, needed);
             }
-            return all;
+            holders.put(held, pairing);
+            return held;
         } catch (InterruptedException | RuntimeException | Error e) {
-            all.close();
+            held.close();
             throw e;
         }
+    }
+
+    /** A try that waits for a site to come back has no use for its places at the other. */
+    void takeBackFrom(Predicate<SiteId> away) {
+        holders.forEach((held, pairing) -> {
+            if (pairing.parties().stream().map(Pairing.Party::site).anyMatch(away)) {
+                held.close();
+            }
+        });
     }
 }

@@ -102,9 +102,11 @@ final class MaskedBuild {
     /** During an outage one build tries the link for all. It takes no places, since a wait for them would stop the clock. */
     private Optional<Map<SiteId, SiteReply.Outcome>> tryIfDue(BuildPlaces places, PeerOutage outage)
             throws InterruptedException {
-        if (!outage.lasts()) {
+        if (waitsForASite()) {
+            return Optional.empty();
+        } else if (!outage.lasts()) {
             try (BuildPlaces.Held _ = places.take(pairing)) {
-                return outage.lasts() ? Optional.empty() : Optional.of(tryOnce(outage));
+                return outage.lasts() || waitsForASite() ? Optional.empty() : Optional.of(tryOnce(outage));
             }
         } else if (!outage.beginProbe(this)) {
             return Optional.empty();
@@ -114,6 +116,15 @@ final class MaskedBuild {
         } finally {
             outage.endProbe(this);
         }
+    }
+
+    /** Not for one that is unreachable, for which a try fails at once. */
+    private boolean waitsForASite() {
+        List<FailureDetector> silences = pairing.parties().stream()
+                .map(party -> hub.member(party.site()).silence())
+                .toList();
+        return silences.stream().anyMatch(FailureDetector::isLate)
+                && silences.stream().noneMatch(FailureDetector::isUnreachable);
     }
 
     private Map<SiteId, SiteReply.Outcome> tryOnce(PeerOutage outage) throws InterruptedException {

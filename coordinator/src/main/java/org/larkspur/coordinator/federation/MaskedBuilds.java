@@ -87,6 +87,10 @@ final class MaskedBuilds {
         store.load();
     }
 
+    void tick() {
+        places.takeBackFrom(site -> hub.member(site).silence().isLate());
+    }
+
     boolean has(Pairing pairing) {
         return store.find(pairing.name()).isPresent();
     }

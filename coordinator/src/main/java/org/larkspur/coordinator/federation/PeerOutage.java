@@ -11,7 +11,7 @@ import org.larkspur.protocol.link.AwakeClock;
  */
 final class PeerOutage {
     /** The pair is given up if a try that begins so far into an outage cannot connect. */
-    private static final Duration LONGEST = Duration.ofSeconds(120);
+    private static final Duration LONGEST = Duration.ofMinutes(2);
 
     private static final Duration TO_CONNECT = Duration.ofSeconds(15);
 
