@@ -13,7 +13,7 @@ import org.larkspur.protocol.link.AwakeClock;
 
 /**
  * What a peer sends, without the lengths and keep-alives. A thread of its own reads a little ahead, so that the peer is heard
- * while this site works or writes. The peer is not silent while any of its bytes wait here to be read.
+ * while this site works or writes. Only while there is no room for more can its silence not be told.
  */
 final class PeerInput extends InputStream {
     static final int MOST_BYTES = 256 << 10;
@@ -76,8 +76,10 @@ final class PeerInput extends InputStream {
         }
         int count = Math.min(length, pieces.element().remaining());
         if (!pieces.element().get(into, offset, count).hasRemaining()) {
+            if (isFull()) {
+                silentSince = clock.nanos();
+            }
             pieces.remove();
-            silentSince = clock.nanos();
             notifyAll();
         }
         return count;
@@ -88,7 +90,7 @@ final class PeerInput extends InputStream {
     }
 
     synchronized boolean hasBeenSilentFor(Duration span) {
-        return pieces.isEmpty() && clock.hasPassed(span, silentSince);
+        return !isFull() && clock.hasPassed(span, silentSince);
     }
 
     synchronized boolean hasEnded() {
@@ -97,7 +99,7 @@ final class PeerInput extends InputStream {
 
     synchronized Duration silenceBeforeTheEnd() {
         long until = end.isPresent() ? endedAt : clock.nanos();
-        return Duration.ofNanos(pieces.isEmpty() ? Math.max(0, until - silentSince) : 0);
+        return Duration.ofNanos(isFull() ? 0 : Math.max(0, until - silentSince));
     }
 
     @Override
@@ -128,8 +130,12 @@ final class PeerInput extends InputStream {
         }
     }
 
+    private synchronized boolean isFull() {
+        return pieces.size() >= MOST_BYTES / PIECE_BYTES;
+    }
+
     private synchronized boolean awaitRoom() throws InterruptedException {
-        while (end.isEmpty() && pieces.size() >= MOST_BYTES / PIECE_BYTES) {
+        while (end.isEmpty() && isFull()) {
             wait();
         }
         return end.isEmpty();

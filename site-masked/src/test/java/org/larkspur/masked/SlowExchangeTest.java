@@ -129,6 +129,26 @@ class SlowExchangeTest {
                         PeerLost.class, lost -> assertThat(lost.silence()).isPresent());
     }
 
+    /** The lender speaks first, so its outline waits unread for as long as the partner is busy. */
+    @Test
+    void aMessageThatWaitsUnreadDoesNotHideASilentLink() throws Exception {
+        lender.busyUntil = CompletableFuture.completedFuture(null);
+        partner.busyUntil = pass;
+        Shares shares = begin(deal("lender"));
+        // Its opt-in, its acceptance and its outline.
+        while (tap.messagesToHost.get() < 3) {
+            Thread.sleep(10);
+        }
+
+        tap.silent = true;
+        while (!shares.partners.isDone()) {
+            time.advance(Duration.ofSeconds(10));
+            Thread.sleep(10);
+        }
+
+        assertThat(failureOf(shares.partners)).isInstanceOf(PeerLost.class);
+    }
+
     private void assertNothingLeavesUnder(SitePolicy stricter) throws Exception {
         CompletableFuture<AdditiveShare> share = agreed().lenders;
 

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLServerSocket;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -16,6 +17,7 @@ import org.larkspur.protocol.identity.Credentials;
 final class Tap implements AutoCloseable {
     final ByteArrayOutputStream toHost = new ByteArrayOutputStream();
     final ByteArrayOutputStream toCaller = new ByteArrayOutputStream();
+    final AtomicInteger messagesToHost = new AtomicInteger();
 
     /** Lets nothing through, and closes nothing. */
     volatile boolean silent;
@@ -69,6 +71,9 @@ final class Tap implements AutoCloseable {
                     out.writeInt(message.length);
                     out.write(message);
                     out.flush();
+                    if (seen.equals(toHost)) {
+                        messagesToHost.incrementAndGet();
+                    }
                 }
             }
         } catch (IOException ended) {
