@@ -7,7 +7,7 @@ Bug H15.
 **Cause.** A site ended a try when its socket had been still for a time that was guessed from the product's size, even if the site itself was the one at work.
 
 **Fix.** The guess is gone. Each site sends a logged keep-alive every 5 s, and a thread of its own hears the peer meanwhile. Only 60 s in which the site listened, was awake
-and heard nothing end a try.
+and heard nothing end a try. A site listens unless 256 KiB wait unread.
 
 **Tests.** `SlowExchangeTest`, on a clock that the test moves.
 

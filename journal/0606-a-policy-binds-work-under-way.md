@@ -11,9 +11,10 @@ had been told, but certified under those of the moment.
 **Fix.** A step's `Permit` is checked again before its reply or share is logged. If the threshold has risen, an ordinary step is answered `busy` and judged again,
 and the attempt's kept values are dropped. New approvals screen its fragments again. A build checks the policy before it logs and before it sends each message, and
 four times a second. Each deal carries the site's threshold as the job was told it: the site certifies under that, or refuses if its own is higher by now. A product's
-name has both sites' thresholds. A reply that is already in the log when the policy changes still goes, and so does the rest of a block that is being written.
+name has both sites' thresholds. A reply can wait for minutes behind a slow disk or link, so it is checked once more when it has been logged, and four times a second while the link
+holds it. If it may no longer leave, the site ends the session, which drops it; its line stays in the log. What the link has begun to write cannot be called back.
 
-**Tests.** `SlowExchangeTest`; in `GatewayTest` and `ApprovalTest`, those whose names speak of a scan or a lower threshold.
+**Tests.** `SlowExchangeTest`; in `GatewayTest` and `ApprovalTest`, those whose names speak of a scan, a waiting table or a lower threshold.
 
-**Cost.** One more look at the policy file's stamp for each reply. Protocol: `Deal.threshold`. Products that an earlier release stored are built once more, since
+**Cost.** A few more looks at the policy file's stamp for each reply. Dropping a reply costs the site's other steps and builds a new try. Protocol: `Deal.threshold`. Products that an earlier release stored are built once more, since
 their thresholds cannot be trusted. A change of the lower of two thresholds now builds a product again.

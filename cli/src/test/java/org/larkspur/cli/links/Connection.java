@@ -20,6 +20,9 @@ final class Connection {
     final Queue<ByteString> fromSite = new ConcurrentLinkedQueue<>();
     volatile long backlog;
 
+    /** What the site sends waits, as on a slow link. */
+    volatile boolean congested;
+
     private final Link.Listener atSite;
     private Optional<Link.Listener> atCoordinator = Optional.empty();
     private volatile boolean closed;
@@ -68,11 +71,11 @@ final class Connection {
             atSite.closed();
             return true;
         }
-        boolean moved = !toSite.isEmpty() || !fromSite.isEmpty();
+        boolean moved = !toSite.isEmpty() || (!congested && !fromSite.isEmpty());
         for (ByteString message; (message = toSite.poll()) != null; ) {
             atSite.received(message);
         }
-        for (ByteString message; (message = fromSite.poll()) != null; ) {
+        for (ByteString message; !congested && (message = fromSite.poll()) != null; ) {
             tamper.apply(message).forEach(atCoordinator.orElseThrow()::received);
         }
         return moved;
@@ -87,7 +90,7 @@ final class Connection {
 
             @Override
             public long backlog() {
-                return backlog;
+                return congested ? outgoing.stream().mapToLong(ByteString::size).sum() : backlog;
             }
 
             @Override

@@ -226,6 +226,41 @@ class GatewayTest {
                 .containsExactly(new Answer.Forgotten(), SUM);
     }
 
+    @Test
+    void aTableThatWaitsOnASlowLinkStaysOnceItsDatasetIsWithdrawn() throws Exception {
+        Set<String> all = Set.of("*");
+
+        assertThat(askForATableThatWaitsUnder(new SitePolicy(50, all, Set.of("others"), all, Set.of())))
+                .startsWith(Refusal.NOT_ADMITTED);
+    }
+
+    @Test
+    void aChangeOfPolicyThatAllowsAWaitingTableEndsNoSession() throws Exception {
+        Set<String> all = Set.of("*");
+        List<Connection> before = List.copyOf(world.connections);
+
+        assertThat(askForATableThatWaitsUnder(new SitePolicy(50, all, Set.of(LOANS.name()), all, Set.of())))
+                .hasOnlyElementsOfType(MomentTable.class);
+        assertThat(before).noneMatch(Connection::isOver);
+    }
+
+    private List<Answer> askForATableThatWaitsUnder(SitePolicy policy) throws Exception {
+        Federation job = world.open("job", LOANS);
+        List<Connection> bulk = world.connections.stream()
+                .filter(link -> link.site.equals(site.id) && link.kind == LinkKind.BULK)
+                .toList();
+        bulk.forEach(link -> link.congested = true);
+        Future<List<Answer>> table = world.asking(job, new Work(List.of(MOMENTS), Set.of()));
+        world.until(() -> bulk.stream().anyMatch(link -> !link.fromSite.isEmpty()));
+        site.flushLog();
+
+        policy.write(site.policyFile());
+        world.advance(1);
+        bulk.forEach(link -> link.congested = false);
+        world.advance(3);
+        return world.finish(table);
+    }
+
     private List<Answer> askWhileAdopting(SitePolicy policy, Federation job, Work work) throws Exception {
         return world.askWhile(
                 site,

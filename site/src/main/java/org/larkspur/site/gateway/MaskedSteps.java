@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
@@ -64,6 +65,9 @@ final class MaskedSteps {
         running.put(stamp.attempt(), stamp);
         BooleanSupplier wanted =
                 () -> stamp.equals(running.get(stamp.attempt())) && !lease.hasEnded() && !outbox.isClosed();
+        Permit permit = step.permit();
+        Supplier<Optional<Refusal>> objectionNow =
+                () -> permit.objection().or(() -> joins.orElseThrow().objectionTo(deal, purpose, work));
         var _ = joins.orElseThrow()
                 .multiply(deal, purpose, work, step.verdicts().thenApply(List::getFirst), wanted)
                 .whenComplete((share, failure) -> {
@@ -72,14 +76,15 @@ final class MaskedSteps {
                     if (!site.mayServe()) {
                         outbox.close();
                     } else if (due) {
-                        Optional<Refusal> objection =
-                                step.permit().objection().or(() -> joins.get().objectionTo(deal, purpose, work));
+                        Optional<Refusal> objection = objectionNow.get();
                         if (objection.isPresent()) {
                             outbox.post(OutgoingMessage.refusal(coordinator, stamp, logged, objection.get()));
                         } else if (failure != null) {
                             outbox.post(refusal(purpose, logged, failure));
                         } else {
-                            outbox.post(OutgoingMessage.share(coordinator, stamp, logged, side, share));
+                            outbox.post(
+                                    OutgoingMessage.share(coordinator, stamp, logged, side, share),
+                                    () -> objectionNow.get().isPresent());
                         }
                     }
                 });

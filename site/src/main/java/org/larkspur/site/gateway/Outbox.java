@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -25,6 +26,7 @@ final class Outbox {
     private final BoundaryLog log;
     private final UnsentReplies unsent;
     private final Map<LinkKind, Link> links = new ConcurrentHashMap<>();
+    private final Map<LinkKind, QueuedReplies> queued = new ConcurrentHashMap<>();
     private final Queue<ByteString> spareHeartbeats = new ConcurrentLinkedQueue<>();
     private final AtomicLong activity = new AtomicLong();
     private volatile boolean closed;
@@ -52,6 +54,29 @@ final class Outbox {
             activity.incrementAndGet();
             links.get(outgoing.linkKind()).send(message);
         });
+    }
+
+    /**
+     * For what rests on rows. If the policy turns against it while it waits for the log or the link, the session ends. That
+     * drops it, and the coordinator asks again for all that it is owed.
+     */
+    void post(OutgoingMessage outgoing, BooleanSupplier isRevoked) {
+        activity.incrementAndGet();
+        logThen(outgoing, message -> {
+            activity.incrementAndGet();
+            if (isRevoked.getAsBoolean()) {
+                close();
+            } else {
+                links.get(outgoing.linkKind()).send(message);
+                queued.computeIfAbsent(outgoing.linkKind(), _ -> new QueuedReplies())
+                        .add(message.size(), isRevoked);
+            }
+        });
+    }
+
+    boolean holdsARevokedReply() {
+        return queued.entrySet().stream()
+                .anyMatch(link -> link.getValue().anyIsRevoked(links.get(link.getKey())::backlog));
     }
 
     /** Sends the first of the message's copies, and keeps the others for {@link #repeatHeartbeat}. */

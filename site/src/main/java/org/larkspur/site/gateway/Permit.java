@@ -55,9 +55,13 @@ record Permit(
         return policy.current().threshold() > threshold;
     }
 
-    /** The verdicts, less those that the approvals of this moment no longer cover. */
-    List<Verdict> covered(List<Fragment> fragments, List<Verdict> verdicts) {
-        Approvals now = policy.approvals();
+    /** Whether a reply that was last screened against those approvals may no longer leave. */
+    boolean isRevoked(Approvals screened) {
+        return objection().isPresent() || isOutdated() || !policy.approvals().equals(screened);
+    }
+
+    /** The verdicts, less those that these approvals no longer cover. */
+    List<Verdict> covered(Approvals now, List<Fragment> fragments, List<Verdict> verdicts) {
         return now.equals(approvals)
                 ? verdicts
                 : IntStream.range(0, verdicts.size())

@@ -80,7 +80,9 @@ final class Session {
     }
 
     boolean isOver() {
-        return outbox.isClosed() || listeners.stream().anyMatch(LinkListener::hasWaitedTooLong);
+        return outbox.isClosed()
+                || outbox.holdsARevokedReply()
+                || listeners.stream().anyMatch(LinkListener::hasWaitedTooLong);
     }
 
     void close() {

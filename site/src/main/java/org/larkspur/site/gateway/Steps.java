@@ -16,6 +16,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.policy.Approvals;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,7 +139,8 @@ final class Steps {
             boolean inFull,
             List<Wire.Reuse> reuses) {
         Optional<Refusal> objection = permit.objection().or(() -> masked.objectionTo(reuses));
-        List<Verdict> verdicts = permit.covered(work.work().fragments(), judged);
+        Approvals approvals = permit.policy().approvals();
+        List<Verdict> verdicts = permit.covered(approvals, work.work().fragments(), judged);
         if (!site.mayServe()) {
             outbox.close();
         } else if (objection.isPresent()) {
@@ -153,8 +155,11 @@ final class Steps {
                     break;
                 }
             }
-            outbox.post(OutgoingMessage.answers(coordinator, purpose, work.lineages(), verdicts, sentTables, inFull)
-                    .confirming(coordinator, purpose, reuses));
+            outbox.post(
+                    OutgoingMessage.answers(coordinator, purpose, work.lineages(), verdicts, sentTables, inFull)
+                            .confirming(coordinator, purpose, reuses),
+                    () -> permit.isRevoked(approvals)
+                            || masked.objectionTo(reuses).isPresent());
         }
     }
 
