@@ -11,6 +11,7 @@ import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -165,17 +166,23 @@ public final class MaskedJoins implements MaskedExchange {
             try {
                 return exchange.run(gate);
             } catch (IOException | InterruptedException e) {
-                LOG.info(
-                        "job {}: the masked product with {} broke off: {}",
-                        assignment.stamp().attempt().job(),
-                        assignment.peer(),
-                        e.toString());
+                logEnd(assignment, wanted.getAsBoolean(), e);
                 Optional<Refusal> objection =
                         assignment.objectionUnder(here.site().policy().current());
                 throw objection.isPresent() ? Declined.because(objection.get()) : new PeerLost(exchange.silence());
             } finally {
                 watch.interrupt();
             }
+        }
+    }
+
+    /** A coordinator calls a try off if its job has ended, or if the peer has no room yet. Neither is a fault of the link. */
+    private static void logEnd(ProductAssignment assignment, boolean wanted, Exception cause) {
+        JobId job = assignment.stamp().attempt().job();
+        if (wanted) {
+            LOG.info("job {}: the masked product with {} broke off: {}", job, assignment.peer(), cause.toString());
+        } else {
+            LOG.info("job {}: a try at the masked product with {} is no longer wanted", job, assignment.peer());
         }
     }
 
