@@ -64,7 +64,10 @@ final class Drift {
 
     /** A perturbed run failed where the script's own did not. */
     static LarkspurException failedByRounding(LarkspurException failure) {
-        return failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE
+        // A perturbed aggregate takes a little more of a site's memory, which says nothing of the script's stability.
+        boolean tooLarge =
+                failure.code() == ErrorCode.LIMIT_EXCEEDED && failure.refusal().isPresent();
+        return tooLarge || failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE
                 ? failure
                 : new LarkspurException(
                         ErrorCode.NUMERICALLY_UNSTABLE,

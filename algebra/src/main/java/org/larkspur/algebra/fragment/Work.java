@@ -15,4 +15,9 @@ public record Work(List<Fragment> fragments, Set<Lineage> retained) {
         fragments = List.copyOf(fragments);
         retained = Set.copyOf(retained);
     }
+
+    /** Some of its fragments, as a step of their own. */
+    public Work part(List<Fragment> some, Set<Lineage> retainedAfter) {
+        return new Work(some, retainedAfter);
+    }
 }

@@ -21,7 +21,7 @@ final class SiteReplies implements ReplySource {
     private final KeptValueTracker keeping = new KeptValueTracker();
 
     SiteReplies(Federation federation, Combine combine) {
-        this.federation = federation;
+        this.federation = new DividedSteps(federation);
         this.combine = combine;
     }
 

@@ -55,6 +55,7 @@ final class MemoryConsortium implements Consortium {
     int mostKept;
     int largestRecipe;
     Predicate<Fragment> refuses = _ -> false;
+    Predicate<Work> tooLarge = _ -> false;
     Runnable beforeEachTrip = () -> {};
 
     MemoryConsortium atLenders(String name, Matrix data) {
@@ -161,8 +162,9 @@ final class MemoryConsortium implements Consortium {
         Map<Lineage, RowExpr> held = kept.computeIfAbsent(site, _ -> new HashMap<>());
         Map<Lineage, RowExpr> before = Map.copyOf(held);
         received.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(work.fragments());
+        boolean refused = tooLarge.test(work);
         List<Answer> answers = work.fragments().stream()
-                .map(fragment -> answer(site, fragment, before, held))
+                .map(fragment -> refused ? Refusal.TOO_LARGE : answer(site, fragment, before, held))
                 .toList();
         held.keySet().retainAll(work.retained());
         mostKept = Math.max(mostKept, held.size());

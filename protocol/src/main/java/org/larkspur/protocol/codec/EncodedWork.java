@@ -1,9 +1,16 @@
 package org.larkspur.protocol.codec;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.protocol.Wire;
 
 /** The part of a step that is the same on every link and in every try. */
@@ -14,6 +21,9 @@ public final class EncodedWork {
     static final int MAX_NODES = 1 << 18;
 
     private static final int LARGEST_REPEATED = 512 << 10;
+
+    /** More than a node or a fragment takes on the wire, apart from its matrix and its lists. */
+    private static final int BYTES_OF_AN_ITEM = 64;
 
     private final ByteString tail;
     private final List<DictionaryEntry> dictionaryEntries;
@@ -37,6 +47,34 @@ public final class EncodedWork {
                 .build()
                 .toByteString();
         this.dictionaryEntries = List.copyOf(dictionaryEntries);
+    }
+
+    /** Whether the work is within the limits even if the dictionary saves nothing. */
+    public static boolean surelyHolds(Work work) {
+        List<RowExpr> roots = new ArrayList<>();
+        long bytes = (long) BYTES_OF_AN_ITEM * work.retained().size();
+        for (Fragment fragment : work.fragments()) {
+            roots.addAll(fragment.roots());
+            bytes += BYTES_OF_AN_ITEM + (long) Integer.BYTES * fragment.roots().size();
+            bytes += CanonicalText.broadcastOf(fragment)
+                    .map(EncodedWork::bytesOf)
+                    .orElse(0L);
+        }
+        List<RowExpr> nodes = RowExpr.inputsFirst(roots);
+        for (RowExpr node : nodes) {
+            int listed = node.inputs().size() + (node.op() instanceof RowOp.Select ? node.cols() : 0);
+            bytes += BYTES_OF_AN_ITEM + (long) Integer.BYTES * listed;
+            bytes += CanonicalText.broadcastOf(node.op())
+                    .map(EncodedWork::bytesOf)
+                    .orElse(0L);
+        }
+        return bytes <= MAX_BYTES
+                && nodes.size() <= MAX_NODES
+                && work.fragments().size() <= MAX_FRAGMENTS;
+    }
+
+    private static long bytesOf(Matrix matrix) {
+        return (long) Double.BYTES * matrix.values().length;
     }
 
     /** Whether sending it again and again to a busy site would hold up the other jobs on the link. */

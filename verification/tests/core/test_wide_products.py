@@ -1,17 +1,16 @@
-"""A round trip that is too large for a site is refused, although it could be split."""
+"""A round trip that is too large for a site is sent in parts."""
 
 import numpy as np
 
+from ...harness.cluster import running_cluster
 from ...harness.data import write_split
 from .. import expect
-from .marks import known_issue
 
-# 300 units fit. With 320, earlier releases failed too, on the size of the reply.
+# With its perturbed runs, a round trip of 300 units fits in a site's memory, and one of 313 does not.
 ROWS, COLUMNS, UNITS, PASSES = 120, 2000, 313, 2
 
 
-@known_issue("H2: a round trip that passes a site's 104 MiB with its perturbed runs is refused, and not split")
-def test_a_loop_on_a_wide_product_completes(start, tmp_path):
+def test_a_loop_on_a_wide_product_completes(tmp_path, monkeypatch):
     features = np.random.default_rng(7).uniform(1, 2, (ROWS, COLUMNS)).round(3)
     write_split(tmp_path / "data", "features", features, {"north": ROWS})
     script = f"""
@@ -24,4 +23,6 @@ def test_a_loop_on_a_wide_product_completes(start, tmp_path):
     for _ in range(PASSES):
         weights = weights - 1e-6 * (features.T @ np.tanh(features @ weights))
 
-    expect.matches(start().run(script, {}, timeout=120), W=weights)
+    monkeypatch.setenv("LARKSPUR_COORDINATOR_JAVA_OPTIONS", "-Xms128m -Xmx1g")
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as cluster:
+        expect.matches(cluster.run(script, {}, timeout=120), W=weights)
