@@ -25,7 +25,6 @@ GROUPS = {
     "known": {
         "broken-link": {"test_a_broken_link_fails_its_products_on_time_and_holds_up_no_others"},
         "short-outage": {"test_a_short_outage_late_in_a_build_costs_only_time"},
-        "memory": {"test_coordinator_memory.py"},
     },
 }
 REST = "rest"

@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.link.EvictableCallers;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.PolicyFile;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ final class PeerConnector implements AutoCloseable {
     private final Map<SiteId, InetSocketAddress> partners;
     private final PolicyFile policy;
     private final Optional<ServerSocket> port;
-    private final PendingHandshakes pending = new PendingHandshakes(MOST_HANDSHAKES);
+    private final EvictableCallers pending = new EvictableCallers(MOST_HANDSHAKES);
     private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES);
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 

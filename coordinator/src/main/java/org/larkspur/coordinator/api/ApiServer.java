@@ -34,7 +34,10 @@ public final class ApiServer implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.ledger = ledger;
-        Authenticator authenticator = new Authenticator(new TokenRegistry(config.tokensFile()));
+        ApiLimits limits = ApiLimits.ofThisProcess();
+        Connections connections = new Connections(limits);
+        Authenticator authenticator =
+                new Authenticator(new TokenRegistry(config.tokensFile()), connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.startup.showOldJavalinVersionWarning = false;
@@ -42,7 +45,7 @@ public final class ApiServer implements AutoCloseable {
             settings.http.prefer405over404 = true;
             // Exact doubles hardly compress.
             settings.http.compressionStrategy = CompressionStrategy.NONE;
-            settings.jetty.addConnector((jetty, http) -> HttpsListener.open(jetty, http, config));
+            settings.jetty.addConnector((jetty, http) -> HttpsListener.open(jetty, http, config, limits, connections));
             settings.requestLogger.http((http, millis) -> meters.timer(
                             "larkspur.api.requests", "status", Integer.toString(http.statusCode()))
                     .record(Duration.ofNanos((long) (millis * 1e6))));

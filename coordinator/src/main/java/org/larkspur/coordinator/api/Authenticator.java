@@ -2,42 +2,84 @@ package org.larkspur.coordinator.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import java.io.IOException;
-import java.util.Map;
+import java.io.InputStream;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import org.eclipse.jetty.io.EndPoint;
 import org.larkspur.algebra.id.AnalystId;
 
-/** Lets in the bearer of a known token, and keeps any one analyst from holding too many requests open. */
+/** Lets in the bearer of a known token, and charges the request to that analyst until its reply has been written. */
 final class Authenticator {
     private static final String SCHEME = "Bearer ";
-    private static final int MAX_OPEN_REQUESTS = 1024;
+    private static final String LEASE = "lease";
 
+    /** As bytes, and as text of two bytes a character. */
+    private static final int COPIES_OF_A_BODY = 3;
+
+    /** Unless it takes a POST, a route may be run again for the same request. */
     interface AnalystRoute {
         void handle(AnalystId analyst, Context http) throws IOException, InterruptedException;
     }
 
     private final TokenRegistry tokens;
-    private final Map<AnalystId, Semaphore> open = new ConcurrentHashMap<>();
+    private final Connections connections;
+    private final RequestMemory memory;
 
-    Authenticator(TokenRegistry tokens) {
+    Authenticator(TokenRegistry tokens, Connections connections, RequestMemory memory) {
         this.tokens = tokens;
+        this.connections = connections;
+        this.memory = memory;
+    }
+
+    /** For a route that writes its reply itself, before it begins to. */
+    static void charge(Context http, long bytes) {
+        http.<RequestMemory.Lease>attribute(LEASE).require(bytes);
     }
 
     Handler guard(AnalystRoute route) {
         return http -> {
             AnalystId analyst = identify(http);
-            Semaphore places = open.computeIfAbsent(analyst, _ -> new Semaphore(MAX_OPEN_REQUESTS));
-            if (!places.tryAcquire()) {
-                throw Rejection.overloaded("you have " + MAX_OPEN_REQUESTS + " requests open, the most allowed");
-            }
-            try {
-                route.handle(analyst, http);
+            EndPoint connection = Connections.of(http);
+            connections.begin(analyst, connection);
+            try (RequestMemory.Lease lease = memory.lease(analyst, connection::close)) {
+                http.attribute(LEASE, lease);
+                serve(route, analyst, http, lease);
             } finally {
-                places.release();
+                connections.end(analyst, connection);
             }
         };
+    }
+
+    private static void serve(AnalystRoute route, AnalystId analyst, Context http, RequestMemory.Lease lease)
+            throws IOException, InterruptedException {
+        boolean posts = http.method().equals(HandlerType.POST);
+        long body = http.req().getContentLengthLong();
+        if (posts && (body < 0 || body > RequestMemory.FREE_BYTES)) {
+            lease.await(COPIES_OF_A_BODY * (body < 0 ? JobBody.MAX_BYTES : Math.min(body, JobBody.MAX_BYTES)));
+        }
+        while (true) {
+            try {
+                route.handle(analyst, http);
+                writeIfLarge(http, lease);
+                return;
+            } catch (RequestMemory.NoRoom noRoom) {
+                if (posts) {
+                    throw RequestMemory.full();
+                }
+                lease.await(noRoom.bytes);
+            }
+        }
+    }
+
+    /** Javalin would write it after the charge has been given back. */
+    private static void writeIfLarge(Context http, RequestMemory.Lease lease) throws IOException {
+        InputStream reply = http.resultInputStream();
+        if (reply != null && reply.available() > RequestMemory.FREE_BYTES) {
+            http.result(new byte[0]);
+            lease.require(reply.available());
+            reply.transferTo(http.outputStream());
+        }
     }
 
     private AnalystId identify(Context http) {

@@ -17,7 +17,9 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Jetty's part: TLS, the limits on connections, and errors in requests too broken to reach a route. */
 final class HttpsListener {
-    private static final int MAX_CONNECTIONS = 16_384;
+    /** Beyond those that {@link Connections} allows, for newcomers who have yet to displace another. */
+    private static final int ARRIVING = 64;
+
     /** A whole burst connects at once, and a dropped SYN costs a second. */
     private static final int BACKLOG = 2048;
 
@@ -25,7 +27,8 @@ final class HttpsListener {
 
     private HttpsListener() {}
 
-    static Connector open(Server jetty, HttpConfiguration http, ApiConfig config) {
+    static Connector open(
+            Server jetty, HttpConfiguration http, ApiConfig config, ApiLimits limits, Connections connections) {
         SslContextFactory.Server tls = new SslContextFactory.Server();
         tls.setSslContext(config.tls());
         http.setSendServerVersion(false);
@@ -36,7 +39,8 @@ final class HttpsListener {
         connector.setPort(config.address().getPort());
         connector.setAcceptQueueSize(BACKLOG);
         connector.setIdleTimeout(IDLE.toMillis());
-        jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
+        connector.addBean(connections);
+        jetty.addBean(new NetworkConnectionLimit(limits.connections() + ARRIVING, connector));
         jetty.setErrorHandler(HttpsListener::reject);
         return connector;
     }

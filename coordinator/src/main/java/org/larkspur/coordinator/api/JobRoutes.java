@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.jobs.AttemptReport;
@@ -19,6 +20,7 @@ final class JobRoutes {
     private static final int DEFAULT_LISTED = 100;
     private static final int MAX_LISTED = 10_000;
     private static final int CELLS_AT_A_TIME = 3 << 16;
+    private static final int BYTES_OF_A_NAME = 48;
 
     private final Jobs jobs;
     private final Sites sites;
@@ -67,15 +69,26 @@ final class JobRoutes {
     }
 
     void output(AnalystId analyst, Context http) throws IOException, InterruptedException {
+        AttemptReport.Output output = namedOutput(analyst, http);
+        // A piece is held while the next is read.
+        long cells = Math.min((long) output.rows() * output.cols(), 2 * CELLS_AT_A_TIME);
+        long names = Stream.concat(output.names().rows().stream(), output.names().cols().stream())
+                .mapToLong(name -> BYTES_OF_A_NAME + 2L * name.length())
+                .sum();
+        Authenticator.charge(http, cells * Double.BYTES + names);
+        stream(id(http), output, http);
+    }
+
+    /** The rest of the job's report is let go before the download begins. */
+    private AttemptReport.Output namedOutput(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobStatus status = found(jobs.status(analyst, id(http), Duration.ZERO));
         if (!status.job().hasEnded()) {
             throw Rejection.notEnded();
         }
-        AttemptReport.Output output = status.report().outputs().reversed().stream()
+        return status.report().outputs().reversed().stream()
                 .filter(candidate -> candidate.name().equals(http.pathParam("name")))
                 .findFirst()
                 .orElseThrow(() -> Rejection.notFound("output"));
-        stream(status.job().id(), output, http);
     }
 
     /** A piece at a time, so that many large downloads at once need little memory. */

@@ -7,9 +7,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
+import org.larkspur.protocol.link.EvictableCallers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,8 @@ import org.slf4j.LoggerFactory;
 final class PeerPort implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerPort.class);
     private static final int MAX_CONNECTIONS = 64;
+    private static final int MOST_HANDSHAKES = 128;
+    private static final int BACKLOG = 1024;
     private static final int SILENCE_MILLIS = 10_000;
 
     interface Responder {
@@ -25,6 +29,10 @@ final class PeerPort implements Closeable {
 
     private final ServerSocket listener = new ServerSocket();
     private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
+    private final EvictableCallers strangers = new EvictableCallers(MOST_HANDSHAKES);
+    /** Only for those who have proved to be coordinators. */
+    private final Semaphore places = new Semaphore(MAX_CONNECTIONS);
+
     private final SSLContext tls;
     private final Set<String> peers;
     private final ProtocolVersion protocol;
@@ -36,7 +44,7 @@ final class PeerPort implements Closeable {
         this.tls = tls;
         this.peers = peers;
         listener.setReuseAddress(true);
-        listener.bind(address);
+        listener.bind(address, BACKLOG);
     }
 
     void serve(Responder responder) {
@@ -72,26 +80,45 @@ final class PeerPort implements Closeable {
     }
 
     private void admit(Socket plain, Responder responder) throws IOException {
-        if (connections.size() >= MAX_CONNECTIONS) {
-            plain.close();
-            return;
-        }
         connections.add(plain);
-        Thread.ofPlatform().name("ledger-peer").daemon().start(() -> converse(plain, responder));
+        strangers.enter(plain);
+        try {
+            Thread.ofPlatform().name("ledger-peer").daemon().start(() -> converse(plain, responder));
+        } catch (OutOfMemoryError _) {
+            // No thread is to be had just now, which a stranger must not turn into the end of this node.
+            forget(plain);
+            plain.close();
+        }
     }
 
     private void converse(Socket plain, Responder responder) {
         try (plain) {
             plain.setSoTimeout(SILENCE_MILLIS);
             PeerSocket socket = PeerSocket.secure(plain, tls, false, peers, protocol);
-            while (!listener.isClosed()) {
-                PeerCall call = PeerCall.values()[socket.in().readUnsignedByte()];
-                PeerCall.writeFrame(socket.out(), responder.respond(call, PeerCall.readFrame(socket.in())));
+            strangers.leave(plain);
+            if (places.tryAcquire()) {
+                answer(socket, responder);
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.debug("the connection from {} ended", plain.getRemoteSocketAddress(), e);
         } finally {
-            connections.remove(plain);
+            forget(plain);
         }
+    }
+
+    private void answer(PeerSocket socket, Responder responder) throws IOException, InterruptedException {
+        try {
+            while (!listener.isClosed()) {
+                PeerCall call = PeerCall.values()[socket.in().readUnsignedByte()];
+                PeerCall.writeFrame(socket.out(), responder.respond(call, PeerCall.readFrame(socket.in())));
+            }
+        } finally {
+            places.release();
+        }
+    }
+
+    private void forget(Socket plain) {
+        strangers.leave(plain);
+        connections.remove(plain);
     }
 }

@@ -6,7 +6,6 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,11 +44,13 @@ public final class LinkServer implements AutoCloseable {
         for (LinkKind kind : LinkKind.values()) {
             service.addMethod(kind.method(), (call, headers) -> answer(kind, call, headers));
         }
+        HandshakeLimit handshakes = new HandshakeLimit();
         this.server = NettyServerBuilder.forAddress(address)
                 .sslContext(MutualTls.forServer(credentials))
                 .bossEventLoopGroup(loops.group)
                 .workerEventLoopGroup(loops.group)
-                .channelType(NioServerSocketChannel.class)
+                .channelFactory(handshakes::newPort)
+                .addTransportFilter(handshakes)
                 .directExecutor()
                 .flowControlWindow(GrpcLink.WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_FRAME_BYTES)

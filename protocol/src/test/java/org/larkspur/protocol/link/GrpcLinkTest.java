@@ -6,7 +6,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -120,6 +124,31 @@ class GrpcLinkTest {
         assertNothingPasses(
                 COORDINATOR, new Credentials(LENDER.authority(), forged.certificate(), forged.key()), "coordinator-1");
         assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void silentStrangersDisplaceOnlyEachOther() throws Exception {
+        connect(COORDINATOR, LENDER, "coordinator-1");
+        site.messages.take();
+        List<SocketChannel> strangers = new ArrayList<>();
+        try (Selector hungUp = Selector.open()) {
+            while (strangers.size() <= HandshakeLimit.MOST_HANDSHAKES) {
+                strangers.add(
+                        SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port())));
+                strangers.getLast().configureBlocking(false).register(hungUp, SelectionKey.OP_READ);
+            }
+            hungUp.select();
+            Heard newcomer = new Heard();
+            dialer.dial(new Endpoint("coordinator-1", "127.0.0.1", server.port()), LinkKind.MAIN, newcomer);
+
+            assertThat(newcomer.messages.take()).isEqualTo(HELLO);
+            calls.take().link().send(HELLO);
+            assertThat(site.messages.take()).isEqualTo(HELLO);
+        } finally {
+            for (SocketChannel stranger : strangers) {
+                stranger.close();
+            }
+        }
     }
 
     @Test

@@ -1,4 +1,4 @@
-package org.larkspur.masked;
+package org.larkspur.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PendingHandshakesTest {
+class EvictableCallersTest {
     @Test
     void aCrowdFromOneIpv6NetworkDropsOnlyItsOwn() {
-        PendingHandshakes lobby = new PendingHandshakes(8);
+        EvictableCallers lobby = new EvictableCallers(8);
         Socket lender = from("2001:db8:0:1::5");
         lobby.enter(lender);
         List<Socket> crowd = IntStream.range(0, 100)
