@@ -59,7 +59,8 @@ final class Explainer implements AutoCloseable {
     private Future<Explanation> begin(JobRequest request) {
         try {
             return workers.submit(() -> {
-                try (JobMemory.Account account = memory.open()) {
+                try (JobMemory.Account account =
+                        memory.open(request.submission().analyst())) {
                     return ScopedValue.where(MemoryAccount.OF_JOB, account)
                             .call(() -> engine.explain(request.submission(), request.options()));
                 }

@@ -1,26 +1,44 @@
 package org.larkspur.coordinator.jobs;
 
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.language.value.MemoryAccount;
 
 /**
  * The heap that jobs share for their matrices and their sites' answers. A job that needs more than is left waits. Since
  * it waits while it holds some, one job at a time may overdraw: that one never waits, and frees its memory in the end.
- * The overdraft goes to the job that has waited longest, so none starves.
+ * The overdraft goes round the analysts, and to each one's job that has waited longest, so none starves.
+ *
+ * <p>A job may hold its memory for hours, and cannot be made to give it up. So an analyst's jobs together take no more than
+ * they leave free, and one who has a single job that takes more gets no overdraft for another.
  */
 final class JobMemory {
     /** A job that holds more than so small a part of the whole leaves a third to those that hold less. */
     private static final int SMALL_JOBS_THAT_FIT = 64;
 
+    /** So many of an analyst's small jobs go ahead even when the analyst's share is used up. */
+    private static final int SMALL_JOBS_BEYOND_A_SHARE = 4;
+
+    /** What one analyst's jobs hold, an overdraft included. */
+    private static final class Share {
+        long held;
+        long heldBySmallJobs;
+        int hugeJobs;
+        long lastOverdraft;
+    }
+
+    private final Map<AnalystId, Share> shares = new HashMap<>();
     private final long limit;
     private final long mostForOneJob;
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private long used;
+    private long overdrafts;
     private Account overdrawn;
 
     JobMemory(long limitBytes) {
@@ -36,8 +54,13 @@ final class JobMemory {
     /** What one job holds. */
     final class Account implements MemoryAccount, AutoCloseable {
         private final Map<Object, Long> parts = new IdentityHashMap<>();
+        private final Share share;
         private long held;
         private Runnable giveUp = () -> {};
+
+        private Account(Share share) {
+            this.share = share;
+        }
 
         @Override
         public void hold(Object part, long cells) throws InterruptedException {
@@ -74,44 +97,88 @@ final class JobMemory {
         }
     }
 
-    Account open() {
-        return new Account();
+    synchronized Account open(AnalystId analyst) {
+        return new Account(shares.computeIfAbsent(analyst, _ -> new Share()));
     }
 
     private synchronized void change(Account account, long more) throws InterruptedException {
         try {
-            while (more > 0 && account != overdrawn && !fits(account.held + more, more)) {
+            while (more > 0 && account != overdrawn && !fits(account, account.held + more)) {
                 waiting.add(account);
-                if (overdrawn == null && waiting.getFirst() == account) {
-                    overdrawn = account;
-                } else {
+                if (overdrawn == null) {
+                    grantOverdraft();
+                }
+                if (overdrawn != account) {
                     account.giveUp.run();
                     wait();
                 }
             }
         } finally {
-            if (waiting.remove(account) && overdrawn == null) {
-                notifyAll();
-            }
+            waiting.remove(account);
         }
         add(account, more);
     }
 
+    /** At most one job is huge, and it may always overdraw, so some job can always go on. */
+    private void grantOverdraft() {
+        for (Account next : waiting) {
+            if ((next.share.hugeJobs == 0 || isHuge(next.held))
+                    && (overdrawn == null || next.share.lastOverdraft < overdrawn.share.lastOverdraft)) {
+                overdrawn = next;
+            }
+        }
+        if (overdrawn != null) {
+            overdrawn.share.lastOverdraft = ++overdrafts;
+            notifyAll();
+        }
+    }
+
     /** The overdraft is not held against the others: the heap has room for one job beside the limit. */
-    private boolean fits(long holding, long more) {
-        long room = holding > limit / SMALL_JOBS_THAT_FIT ? limit / 3 * 2 : limit;
-        return used - (overdrawn == null ? 0 : overdrawn.held) + more <= room;
+    private boolean fits(Account account, long holding) {
+        Account excused = overdrawn == account ? null : overdrawn;
+        long more = holding - account.held;
+        long all = used + more - (excused == null ? 0 : excused.held);
+        Share share = account.share;
+        if (all > (isSmall(holding) ? limit : roomForLargeJobs())) {
+            return false;
+        }
+        long own = share.held + more - (excused == null || excused.share != share ? 0 : excused.held);
+        boolean onlyJob = share.held == account.held;
+        return onlyJob
+                || own <= roomForLargeJobs() - all
+                || (isSmall(holding)
+                        && share.heldBySmallJobs + more <= limit / SMALL_JOBS_THAT_FIT * SMALL_JOBS_BEYOND_A_SHARE);
+    }
+
+    private long roomForLargeJobs() {
+        return limit / 3 * 2;
+    }
+
+    private boolean isSmall(long holding) {
+        return holding <= limit / SMALL_JOBS_THAT_FIT;
+    }
+
+    private boolean isHuge(long holding) {
+        return holding > roomForLargeJobs() / 2;
     }
 
     private void add(Account account, long more) {
+        count(account, -1);
         account.held += more;
-        used += more;
-        boolean settled = account == overdrawn && (account.held == 0 || fits(account.held, account.held));
+        count(account, 1);
+        boolean settled = account == overdrawn && (account.held == 0 || fits(account, account.held));
         if (settled) {
             overdrawn = null;
         }
         if (settled || more < 0) {
             notifyAll();
         }
+    }
+
+    private void count(Account account, int sign) {
+        used += sign * account.held;
+        account.share.held += sign * account.held;
+        account.share.heldBySmallJobs += isSmall(account.held) ? sign * account.held : 0;
+        account.share.hugeJobs += isHuge(account.held) ? sign : 0;
     }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
@@ -118,7 +119,7 @@ class JobLimitsTest {
 
     @Test
     void noJobMayOverdrawBeyondWhatTheHeapHolds() throws InterruptedException {
-        try (JobMemory.Account account = new JobMemory(80, 800).open()) {
+        try (JobMemory.Account account = new JobMemory(80, 800).open(new AnalystId("ada"))) {
             account.hold("matrices", 100);
 
             assertThatThrownBy(() -> account.hold("answers", 1)).hasMessageContaining("has for one job");

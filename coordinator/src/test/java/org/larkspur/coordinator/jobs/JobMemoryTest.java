@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,9 +15,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Speculation;
@@ -26,19 +31,29 @@ import org.larkspur.language.value.MemoryAccount;
 @Timeout(60)
 class JobMemoryTest {
     private static final int CELLS = 6400;
+    private static final AnalystId GREEDY = new AnalystId("greedy");
 
     private final JobMemory memory = new JobMemory((long) CELLS * Double.BYTES);
+    private final AtomicLong analysts = new AtomicLong();
+    private final List<Thread> askers = new ArrayList<>();
 
-    @Test
+    @AfterEach
+    void cancelThoseThatWait() {
+        askers.forEach(Thread::interrupt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 40})
     @SuppressWarnings("ThreadPriorityCheck") // The yield only mixes the threads more.
-    void jobsThatAllGrowBeyondTheWholeTakeTurnsAndAllEnd() throws Exception {
+    void jobsThatAllGrowBeyondTheWholeTakeTurnsAndAllEnd(int owners) throws Exception {
         AtomicLong held = new AtomicLong();
         AtomicLong most = new AtomicLong();
         List<Future<?>> jobs = new ArrayList<>();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (int job = 0; job < 40; job++) {
+                AnalystId owner = new AnalystId("analyst-" + job % owners);
                 jobs.add(threads.submit(() -> {
-                    try (JobMemory.Account account = memory.open()) {
+                    try (JobMemory.Account account = memory.open(owner)) {
                         for (int cells = 100; cells <= CELLS; cells += 100) {
                             account.hold(this, cells);
                             most.accumulateAndGet(held.addAndGet(100), Math::max);
@@ -57,10 +72,10 @@ class JobMemoryTest {
 
     @Test
     void aJobGivesUpWhatTheOverdrawnOneNeedsBeforeItWaits() throws Exception {
-        JobMemory.Account overdrawn = memory.open();
+        JobMemory.Account overdrawn = ofAnyone();
         overdrawn.hold(this, 2 * CELLS);
-        memory.open().hold(this, CELLS / 2);
-        JobMemory.Account other = memory.open();
+        ofAnyone().hold(this, CELLS / 2);
+        JobMemory.Account other = ofAnyone();
         Semaphore core = new Semaphore(0);
         other.beforeWaiting(core::release);
         other.hold(this, 1);
@@ -78,13 +93,13 @@ class JobMemoryTest {
 
     @Test
     void theOverdraftGoesRoundInTheOrderOfAsking() throws Exception {
-        JobMemory.Account overdrawn = memory.open();
+        JobMemory.Account overdrawn = ofAnyone();
         overdrawn.hold(this, CELLS);
         List<Integer> served = new CopyOnWriteArrayList<>();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (int job = 0; job < 8; job++) {
                 int number = job;
-                JobMemory.Account account = memory.open();
+                JobMemory.Account account = ofAnyone();
                 var _ = threads.submit(() -> {
                     try (account) {
                         account.hold(this, CELLS);
@@ -101,10 +116,10 @@ class JobMemoryTest {
 
     @Test
     void aLargeJobWaitsWhileASmallOneGoesAhead() throws Exception {
-        JobMemory.Account first = memory.open();
-        JobMemory.Account third = memory.open();
+        JobMemory.Account first = ofAnyone();
+        JobMemory.Account third = ofAnyone();
         first.hold(this, CELLS * 2 / 3);
-        JobMemory.Account overdrawn = memory.open();
+        JobMemory.Account overdrawn = ofAnyone();
         overdrawn.hold(this, CELLS);
 
         Script script = Script.compile("write(sum(cos(seq(1, 400000))), 'B')");
@@ -113,11 +128,75 @@ class JobMemoryTest {
                         .advance()));
         Thread.ofPlatform().start(job);
         await().atMost(Coordinators.PATIENCE).until(third::isWaiting);
-        memory.open().hold(this, CELLS / 100);
+        ofAnyone().hold(this, CELLS / 100);
 
         assertThat(job).isNotDone();
         first.close();
         overdrawn.close();
         job.get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {CELLS / 100, CELLS / 20, CELLS / 4})
+    void oneAnalystsLongJobsLeaveRoomForAnothersJob(int cellsOfEach) {
+        for (int job = 0; job < 110; job++) {
+            startGreedy(cellsOfEach);
+        }
+
+        assertThat(goesAhead(ofAnyone(), CELLS / 4)).isTrue();
+    }
+
+    @Test
+    void anAnalystWhoseOneJobFillsTheRoomLeavesTheOverdraft() {
+        startGreedy(CELLS * 2 / 3);
+        startGreedy(CELLS);
+
+        assertThat(goesAhead(ofAnyone(), CELLS)).isTrue();
+    }
+
+    @Test
+    void anAnalystsSmallJobPassesTheirLargeOnes() {
+        for (int job = 0; job < 20; job++) {
+            startGreedy(CELLS / 12);
+        }
+
+        assertThat(goesAhead(memory.open(GREEDY), CELLS / 100)).isTrue();
+    }
+
+    @Test
+    void theOverdraftGoesToAnotherAnalystBeforeTheSameOneHasItAgain() throws Exception {
+        JobMemory.Account overdrawn = memory.open(GREEDY);
+        overdrawn.hold(this, CELLS);
+        startGreedy(CELLS);
+        JobMemory.Account other = ofAnyone();
+        assertThat(goesAhead(other, CELLS)).isFalse();
+
+        overdrawn.close();
+
+        askers.getLast().join();
+        assertThat(other.isWaiting()).isFalse();
+    }
+
+    private void startGreedy(int cells) {
+        var _ = goesAhead(memory.open(GREEDY), cells);
+    }
+
+    /** The job keeps what it gets, and otherwise goes on waiting. */
+    private boolean goesAhead(JobMemory.Account account, int cells) {
+        CompletableFuture<Boolean> goes = new CompletableFuture<>();
+        account.beforeWaiting(() -> goes.complete(false));
+        askers.add(Thread.ofPlatform().start(() -> {
+            try {
+                account.hold(this, cells);
+                goes.complete(true);
+            } catch (InterruptedException _) {
+                account.close();
+            }
+        }));
+        return goes.join();
+    }
+
+    private JobMemory.Account ofAnyone() {
+        return memory.open(new AnalystId("analyst-" + analysts.incrementAndGet()));
     }
 }
