@@ -13,12 +13,29 @@ from ...harness.data import write_split
 from .. import expect
 
 
-@pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    write_split(tmp_path / "data", "loans", np.random.default_rng(7).uniform(1, 2, (600, 2)), {"north": 600})
-    monkeypatch.setenv("LARKSPUR_COORDINATOR_JAVA_OPTIONS", "-Xms128m -Xmx256m")
-    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as running:
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("memory")
+    write_split(folder / "data", "loans", np.random.default_rng(7).uniform(1, 2, (600, 2)), {"north": 600})
+    with ExitStack() as stack:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LARKSPUR_COORDINATOR_JAVA_OPTIONS", "-Xms128m -Xmx256m")
+            running = stack.enter_context(running_cluster(folder / "run", folder / "data", rtt_ms=1))
         yield running
+
+
+def test_planning_does_not_keep_the_factor_of_every_iteration(cluster):
+    # The factors would take 320 MB together.
+    script = """
+        X = cbind(read("loans"), read("loans") ^ 2); X = cbind(X, X); X = cbind(X, X)
+        W = matrix(0.1, 16, 10000)
+        for (i in 1:250) W = W - t(X) %*% tanh(X %*% W)
+        print(sum(W))
+    """
+    with cluster.analyst() as api:
+        reply = api.request("POST", "/v1/explain", {"script": script, "args": {}})
+
+    assert reply.status == 200, reply.body
 
 
 def test_replies_that_are_never_read_do_not_fill_the_heap(cluster):

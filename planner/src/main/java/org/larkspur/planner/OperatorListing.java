@@ -21,6 +21,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Rehearsal;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -114,6 +115,7 @@ final class OperatorListing {
 
     /** Returns the rows that stand for the node's output. */
     private List<Row> list(PlanNode node, Aggregate aggregate, int line) {
+        PlanningBudget.check();
         return switch (node) {
             case PlanNode.Result result -> {
                 CallSite origin = result.aggregate().origin();

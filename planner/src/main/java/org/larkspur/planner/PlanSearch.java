@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.language.Rehearsal;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.CostTally;
@@ -173,6 +174,7 @@ final class PlanSearch {
         CostTally tally = new CostTally(costs, passes.columnsKept(), itemize);
         for (List<Forecast.Ask> round : forecast.rounds()) {
             for (Forecast.Ask ask : round) {
+                PlanningBudget.check();
                 PlanNode.Result node = nodes.get(ask.specimen());
                 tally.charge(node, passes.loads().get(ask.number()).iterator());
                 if (forcing.naive()) {

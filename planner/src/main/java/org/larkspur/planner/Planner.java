@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.larkspur.language.Execution;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.Forecast;
@@ -30,10 +32,16 @@ public final class Planner {
     private final Catalog catalog;
     private final SiteGroups groups;
     private final Conditions conditions;
+    private final Duration timeLimit;
     private final Replanner.Memory memory;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
+        this(script, args, catalog, conditions, PlanningBudget.TIME_LIMIT);
+    }
+
+    Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions, Duration timeLimit) {
+        this.timeLimit = timeLimit;
         this.script = script;
         this.args = args;
         this.catalog = catalog;
@@ -44,13 +52,21 @@ public final class Planner {
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     public Plan plan(Forcing forcing) {
+        return PlanningBudget.within(timeLimit, () -> cheapest(forcing));
+    }
+
+    public Explanation explain(Forcing forcing) {
+        return PlanningBudget.within(timeLimit, () -> explanation(forcing));
+    }
+
+    private Plan cheapest(Forcing forcing) {
         Forecast forecast = Optional.ofNullable(foreseen.remove(forcing))
                 .orElseGet(() -> DryRun.forecast(
                         script.rehearse(args, catalog, forcing.speculation()), groups, forcing.stages()));
         return search(forecast, forcing, Optional.empty());
     }
 
-    public Explanation explain(Forcing forcing) {
+    private Explanation explanation(Forcing forcing) {
         Rehearsal rehearsal = script.rehearse(args, catalog, forcing.speculation());
         foreseen.put(forcing, DryRun.forecast(rehearsal, groups, forcing.stages()));
         Plan plan = search(foreseen.get(forcing), forcing, Optional.empty());
@@ -71,12 +87,13 @@ public final class Planner {
         }
     }
 
-    /** A measure of the memory that its rehearsals take, in which an aggregate counts 1, and 20 more with its recipe. */
+    /** A measure of the memory that its rehearsals take, in which an aggregate counts 1, and 20 more with its recipe, and a KiB of recipes 1. */
     public int weight() {
         long weight = 0;
         for (Forecast forecast : foreseen.values()) {
             long asks = forecast.aggregates().count();
             weight += asks
+                    + (forecast.passes().bytesOfRecipes() >> 10)
                     + 20
                             * (forecast.passes().holdsRecipes()
                                     ? asks
@@ -95,12 +112,19 @@ public final class Planner {
 
     /** Empty if the rehearsal shows nothing of what is to come. If it fails, the run will too, and say why. */
     Optional<Plan> planRest(Map<Lineage, Matrix> answers, Forcing forcing, Optional<Materialization> settled) {
+        return PlanningBudget.within(timeLimit, () -> cheapestRest(answers, forcing, settled));
+    }
+
+    private Optional<Plan> cheapestRest(
+            Map<Lineage, Matrix> answers, Forcing forcing, Optional<Materialization> settled) {
         try {
             Rehearsal rest = script.rehearseRest(args, catalog, forcing.speculation(), answers);
             return Optional.of(DryRun.forecast(rest, groups, forcing.stages()))
                     .filter(forecast -> !forecast.rounds().isEmpty())
                     .map(forecast -> search(forecast, forcing, settled));
         } catch (LarkspurException _) {
+            // A plan must not depend on the clock, or a replay could ask other questions.
+            PlanningBudget.check();
             return Optional.empty();
         }
     }

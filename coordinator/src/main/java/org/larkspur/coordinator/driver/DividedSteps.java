@@ -180,6 +180,11 @@ final class DividedSteps implements Federation {
     }
 
     @Override
+    public long sessionsOf(SiteId site) {
+        return sites.sessionsOf(site);
+    }
+
+    @Override
     public void close() {
         sites.close();
     }

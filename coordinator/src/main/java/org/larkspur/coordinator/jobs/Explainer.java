@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.jobs;
 
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -10,17 +9,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Explanation;
+import org.larkspur.planner.budget.PlanningBudget;
 
 /** Runs {@link Engine#explain}, which is all arithmetic, on a few threads with room for deep scripts. */
 final class Explainer implements AutoCloseable {
     private static final int MAX_PENDING = 4000;
-    private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
 
     private final Engine engine;
     private final int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
@@ -56,11 +54,12 @@ final class Explainer implements AutoCloseable {
         workers.shutdownNow();
     }
 
-    private Future<Explanation> begin(JobRequest request) {
+    private Future<Explanation> begin(JobRequest request, Semaphore working) {
         try {
             return workers.submit(() -> {
-                try (JobMemory.Account account =
-                        memory.open(request.submission().analyst())) {
+                try (Permit _ = Permit.await(working);
+                        JobMemory.Account account =
+                                memory.open(request.submission().analyst())) {
                     return ScopedValue.where(MemoryAccount.OF_JOB, account)
                             .call(() -> engine.explain(request.submission(), request.options()));
                 }
@@ -71,20 +70,18 @@ final class Explainer implements AutoCloseable {
     }
 
     private Explanation run(JobRequest request) throws InterruptedException {
-        Future<Explanation> plan = begin(request);
+        Semaphore working = new Semaphore(1);
+        Future<Explanation> plan = begin(request, working);
         try {
             // A second at a time, so that a pause of the whole process is not held against the script.
-            for (long second = 0; second < TIME_LIMIT.toSeconds(); second++) {
+            for (long second = 0; second < PlanningBudget.TIME_LIMIT.toSeconds(); second++) {
                 try {
                     return plan.get(1, TimeUnit.SECONDS);
                 } catch (TimeoutException _) {
                     // Still planning.
                 }
             }
-            throw new LarkspurException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the script could not be planned in %d seconds".formatted(TIME_LIMIT.toSeconds()),
-                    "Split it into smaller scripts.");
+            throw PlanningBudget.outOfTime();
         } catch (ExecutionException e) {
             throw switch (e.getCause()) {
                 case LarkspurException refusal -> refusal;
@@ -93,6 +90,8 @@ final class Explainer implements AutoCloseable {
             };
         } finally {
             plan.cancel(true);
+            // The turn lasts until the thread has stopped, or an analyst could leave one more behind every minute.
+            working.acquireUninterruptibly();
         }
     }
 

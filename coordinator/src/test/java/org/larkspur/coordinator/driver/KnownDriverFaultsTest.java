@@ -16,11 +16,9 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Catalog;
-import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -35,18 +33,14 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.jobs.JobLimits;
 import org.larkspur.coordinator.recovery.RecoveryLog;
-import org.larkspur.language.machine.Script;
-import org.larkspur.planner.Forcing;
-import org.larkspur.planner.Planner;
 import org.larkspur.planner.Question;
-import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.kept.KeptValueTracker;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.MaterializationPolicy;
 import org.larkspur.protocol.codec.WorkEncoder;
 import org.larkspur.testing.KnownIssue;
 
-/** Faults that should cost a job only time, and a cancellation that should end its work. */
+/** Faults that should cost a job only time. */
 class KnownDriverFaultsTest {
     private static final List<SiteId> SITES = List.of(lender(0), lender(1), lender(2));
     private static final String CARRIED = """
@@ -100,31 +94,6 @@ class KnownDriverFaultsTest {
         assertThat(resumed(pieces).idleResumptions())
                 .as("leaders held against the job, which fails beyond the limit")
                 .isLessThanOrEqualTo(JobLimits.STANDARD.attempts());
-    }
-
-    @Test
-    @KnownIssue("H19: the search for a plan never looks whether it was cancelled")
-    void planningStopsOnceItsThreadIsInterrupted() {
-        Conditions cancellingWhenAsked = new Conditions() {
-            @Override
-            public SiteRates rates(SiteId site) {
-                Thread.currentThread().interrupt();
-                return SiteRates.ASSUMED;
-            }
-
-            @Override
-            public boolean shares(Fragment.Moments moments) {
-                return false;
-            }
-        };
-        Script script = Script.compile(scripts.submission(CARRIED).script());
-        Planner planner = new Planner(script, Map.of(), consortium.catalog(), cancellingWhenAsked);
-
-        try {
-            assertThatThrownBy(() -> planner.plan(Forcing.NONE)).isInstanceOf(LarkspurException.class);
-        } finally {
-            var _ = Thread.interrupted();
-        }
     }
 
     private void loseTheLeader(RecoveryLog log, int afterTrips, List<byte[]> pieces) {

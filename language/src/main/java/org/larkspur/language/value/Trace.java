@@ -24,12 +24,12 @@ public final class Trace {
         long count;
     }
 
-    /** More than a plan needs. A longer rehearsal would otherwise hold every recipe that it had ever made. */
+    /** More than a plan needs. They are noted by lineage, since a recipe holds its matrices. */
     private static final int MOST_RECIPES = 50_000;
 
     private final Map<Origin, Uses> operators = new LinkedHashMap<>();
-    private final Map<RowExpr, Integer> lines = new HashMap<>();
-    private final Map<RowExpr, Origin> broadcasts = new HashMap<>();
+    private final Map<Lineage, Integer> lines = new HashMap<>();
+    private final Map<Lineage, Origin> broadcasts = new HashMap<>();
     private final Map<Lineage, Matrix> answers;
     private final Map<Origin, Integer> loopLines = new HashMap<>();
     private final Map<Integer, Long> iterations = new HashMap<>();
@@ -71,11 +71,11 @@ public final class Trace {
         if (lines.size() >= MOST_RECIPES) {
             return;
         }
-        lines.putIfAbsent(expr, line);
-        expr.inputs().forEach(input -> lines.putIfAbsent(input, line));
+        lines.putIfAbsent(expr.lineage(), line);
+        expr.inputs().forEach(input -> lines.putIfAbsent(input.lineage(), line));
         for (Lazy<?> input : inputs) {
             if (input.origin != null) {
-                broadcasts.putIfAbsent(expr, input.origin);
+                broadcasts.putIfAbsent(expr.lineage(), input.origin);
             }
         }
     }
@@ -116,10 +116,10 @@ public final class Trace {
     }
 
     public Optional<Origin> broadcastBy(RowExpr expr) {
-        return Optional.ofNullable(broadcasts.get(expr));
+        return Optional.ofNullable(broadcasts.get(expr.lineage()));
     }
 
     public int lineOf(RowExpr expr) {
-        return lines.getOrDefault(expr, LarkspurException.NO_LINE);
+        return lines.getOrDefault(expr.lineage(), LarkspurException.NO_LINE);
     }
 }

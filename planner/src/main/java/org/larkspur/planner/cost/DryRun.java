@@ -33,29 +33,35 @@ public final class DryRun {
     private final List<Aggregate> specimens = new ArrayList<>();
     private final BitSet settled = new BitSet();
     private final List<Aggregate> wantingOptIn = new ArrayList<>();
+    private final PassTrials passes;
     private int asks;
 
     private DryRun(SiteGroups groups, Set<Stage> stages) {
         this.lowering = new Lowering(groups);
         this.stages = stages;
+        this.passes = new PassTrials(groups, stages);
     }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     public static Forecast forecast(Rehearsal rehearsal, SiteGroups groups, Set<Stage> stages) {
-        return new DryRun(groups, stages).rehearse(rehearsal, groups);
+        return new DryRun(groups, stages).rehearse(rehearsal);
     }
 
-    private Forecast rehearse(Rehearsal rehearsal, SiteGroups groups) {
+    private Forecast rehearse(Rehearsal rehearsal) {
         List<List<Forecast.Ask>> rounds = new ArrayList<>();
-        List<PassTrials.Round> passes = new ArrayList<>();
         List<Integer> guessedSizes = List.of();
         while (rounds.size() < MOST_ROUNDS
                 && asks < MOST_ASKS
                 && rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
-            List<Aggregate> legal = lowering.separated(demands, stages).stream()
-                    .flatMap(demand -> lower(demand).stream())
-                    .toList();
-            rounds.add(legal.stream().map(this::ask).toList());
+            List<Aggregate> legal = new ArrayList<>();
+            List<Forecast.Ask> round = new ArrayList<>();
+            for (Demand demand : lowering.separated(demands, stages)) {
+                lower(demand).ifPresent(aggregate -> {
+                    legal.add(aggregate);
+                    round.add(ask(aggregate));
+                });
+            }
+            rounds.add(round);
             passes.add(new PassTrials.Round(legal, rehearsal.liveRows()));
             demands.forEach(demand -> demand.supply(Matrix.filled(
                     demand.fragment().resultRows(), demand.fragment().resultCols(), 0)));
@@ -65,16 +71,13 @@ public final class DryRun {
         if (!wantingOptIn.isEmpty()) {
             throw lowering.crossSiteRows(wantingOptIn);
         }
+        passes.finish();
         Map<CallSite, Rehearsal.Loop> loops = new HashMap<>();
         for (Aggregate specimen : specimens) {
             rehearsal.loopAround(specimen.origin().inScript()).ifPresent(loop -> loops.put(specimen.origin(), loop));
         }
         return new Forecast(
-                rounds,
-                specimens,
-                loops,
-                new PassTrials(passes, groups, stages),
-                rehearsal.endedEarly() ? rehearsal.linesSizedByData() : guessedSizes);
+                rounds, specimens, loops, passes, rehearsal.endedEarly() ? rehearsal.linesSizedByData() : guessedSizes);
     }
 
     /** The price of opting in is that of the whole script, so the rehearsal goes on past what only lacks an opt-in. */
@@ -94,6 +97,7 @@ public final class DryRun {
         Outline outline = new Outline(
                 aggregate.origin(), aggregate.pieces().size(), aggregate.needs(), aggregate.allows(GramPlace.SITES));
         int index = outlines.computeIfAbsent(outline, _ -> specimens.size());
+        passes.charge(aggregate, !settled.get(index));
         if (index == specimens.size()) {
             specimens.add(aggregate);
         } else if (!settled.get(index)) {

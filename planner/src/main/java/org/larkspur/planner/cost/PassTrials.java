@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.KeptValueTracker;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.kept.MaterializationPolicy;
@@ -32,6 +33,9 @@ public final class PassTrials {
     /** A recomputed chain that has grown this long is hopeless, and the trial takes the rest to be recomputed too. */
     private static final int LONGEST_RECIPE = 1000;
 
+    /** Rounds whose recipes outgrow this are tried as they come, under the usual choice, which then stands for all. */
+    private static final long MOST_BYTES_KEPT = 64 << 20;
+
     record Round(List<Aggregate> aggregates, Map<RowExpr, Integer> liveRows) {}
 
     /**
@@ -47,30 +51,94 @@ public final class PassTrials {
             Optional<Integer> firstFused) {}
 
     private final SiteGroups groups;
-    private final int runs;
     private final Set<Stage> stages;
     private final Map<Materialization, Outcome> outcomes = new HashMap<>();
-    private final Optional<Outcome> only;
-    private final List<Round> rounds;
+    private final List<Round> rounds = new ArrayList<>();
+    private int runs;
+    private Optional<Outcome> only = Optional.empty();
 
-    PassTrials(List<Round> rounds, SiteGroups groups, Set<Stage> stages) {
+    /** Once there is one, it takes each round as it comes, and no round is kept. */
+    private Trial underWay;
+
+    private RecipeTally recipes = new RecipeTally();
+    private long bytesAtFirstRound = -1;
+    private long bytesOfRecipes;
+    private long bytesOfSpecimens;
+    private long bytesOfEarlierSpecimens;
+
+    PassTrials(SiteGroups groups, Set<Stage> stages) {
         this.groups = groups;
-        this.runs = 1 + Load.perturbedRunsFor(rounds.size());
         this.stages = stages;
-        Materialization fusing = Materialization.uniform(MaterializationPolicy.FUSE);
-        Outcome outcome = new Trial(fusing).run(rounds);
-        outcomes.put(fusing, outcome);
+    }
+
+    /**
+     * For each aggregate of the coming round, as it is made.
+     *
+     * @param isSpecimen whether it outlives its round in any case
+     */
+    void charge(Aggregate aggregate, boolean isSpecimen) {
+        long bytes = recipes.add(aggregate);
+        bytesOfSpecimens += isSpecimen ? bytes : 0;
+        PlanningBudget.hold(PassTrials.class, recipes.bytes() + bytesOfEarlierSpecimens);
+    }
+
+    void add(Round round) {
+        rounds.add(round);
+        recipes.add(round.liveRows.keySet());
+        if (bytesAtFirstRound < 0) {
+            bytesAtFirstRound = recipes.bytes();
+        }
+        // What is carried is counted again after each fresh start, so those come ever more seldom.
+        boolean full = recipes.bytes() > MOST_BYTES_KEPT + 2 * bytesAtFirstRound;
+        if (full || underWay != null) {
+            tryFusing();
+            rounds.clear();
+        }
+        if (full) {
+            recipes = new RecipeTally();
+            bytesAtFirstRound = -1;
+            bytesOfEarlierSpecimens = bytesOfSpecimens;
+        }
+    }
+
+    /** After the last round. */
+    void finish() {
+        boolean hasAllRounds = underWay == null;
+        tryFusing();
+        Outcome outcome = underWay.outcome();
+        underWay = null;
+        outcomes.put(Materialization.uniform(MaterializationPolicy.FUSE), outcome);
         // Most scripts carry nothing. Their recipes are then let go, which matters when hundreds of jobs wait to start.
-        this.only = Optional.of(outcome).filter(_ -> outcome.kept.isEmpty() && outcome.firstFused.isEmpty());
-        this.rounds = only.isPresent() ? List.of() : rounds;
+        if (!hasAllRounds || (outcome.kept.isEmpty() && outcome.firstFused.isEmpty())) {
+            only = Optional.of(outcome);
+            rounds.clear();
+        }
+        bytesOfRecipes = only.isPresent() ? bytesOfSpecimens : recipes.bytes();
+        recipes = new RecipeTally();
+    }
+
+    private void tryFusing() {
+        if (underWay == null) {
+            runs = 1 + Load.perturbedRunsFor(rounds.size());
+            underWay = new Trial(Materialization.uniform(MaterializationPolicy.FUSE));
+        }
+        rounds.forEach(underWay::run);
     }
 
     public Outcome under(Materialization choice) {
-        return only.orElseGet(() -> outcomes.computeIfAbsent(choice, _ -> new Trial(choice).run(rounds)));
+        return only.orElseGet(() -> outcomes.computeIfAbsent(choice, _ -> {
+            Trial trial = new Trial(choice);
+            rounds.forEach(trial::run);
+            return trial.outcome();
+        }));
     }
 
     public boolean holdsRecipes() {
         return only.isEmpty();
+    }
+
+    public long bytesOfRecipes() {
+        return bytesOfRecipes;
     }
 
     private final class Trial {
@@ -81,6 +149,7 @@ public final class PassTrials {
         private final ScanLoads scans = new ScanLoads(groups, runs);
         private final KeptValueTracker keeping = new KeptValueTracker();
         private final NavigableMap<Integer, PlanNode.Materialize> kept = new TreeMap<>();
+        private final List<List<Load>> loads = new ArrayList<>();
         private Optional<Integer> firstFused = Optional.empty();
         private int mostColumns;
         private boolean hopeless;
@@ -91,17 +160,15 @@ public final class PassTrials {
             this.router = new Router(lowering, used);
         }
 
-        Outcome run(List<Round> trips) {
-            List<List<Load>> loads = new ArrayList<>();
-            for (Round round : trips) {
-                List<List<Fragment>> passes =
-                        round.aggregates.stream().map(this::passesOf).toList();
-                Iterator<Load> next = loadsOf(
-                                passes.stream().flatMap(List::stream).toList(), round)
-                        .iterator();
-                passes.forEach(
-                        own -> loads.add(own.stream().map(_ -> next.next()).toList()));
-            }
+        void run(Round round) {
+            List<List<Fragment>> passes =
+                    round.aggregates.stream().map(this::passesOf).toList();
+            Iterator<Load> next = loadsOf(passes.stream().flatMap(List::stream).toList(), round)
+                    .iterator();
+            passes.forEach(own -> loads.add(own.stream().map(_ -> next.next()).toList()));
+        }
+
+        Outcome outcome() {
             return new Outcome(loads, mostColumns, kept, firstFused);
         }
 

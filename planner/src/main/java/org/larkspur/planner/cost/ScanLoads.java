@@ -8,6 +8,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
 import org.larkspur.planner.rewrite.SiteGroups;
@@ -44,6 +45,7 @@ public final class ScanLoads {
     }
 
     private Load of(Fragment whole, Fragment cut, RowMemo<RowTraits> traitsOfCut, int columnsKept) {
+        PlanningBudget.check();
         double flops = RowTraits.flopsOfProduct(whole.resultRows(), whole.resultCols());
         int columnsRead = 1;
         // A site finds a cohort's rows once.

@@ -17,6 +17,7 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.rewrite.RowMemo;
 
 /**
@@ -30,11 +31,13 @@ public final class KeptValueTracker {
     private static final int LONGEST_RECIPE = 32;
     private static final int SIGHTINGS_WORTH_KEEPING = 3;
     private static final int SIGHTINGS_REMEMBERED = 256;
+    private static final int BYTES_OF_A_NODE = 128;
 
     private final Map<Cohort, Set<RowExpr>> held = new HashMap<>();
     private final Map<Cohort, Checkpoints> checkpoints = new HashMap<>();
     private final Map<Lineage, Integer> sightings = new HashMap<>();
     private final Map<RowExpr, Integer> keptLast = new LinkedHashMap<>();
+    private long nodesCopied;
 
     /**
      * The fragments of one round trip, with what is held recalled, and what is worth holding kept.
@@ -43,16 +46,26 @@ public final class KeptValueTracker {
      */
     public List<Fragment> apply(List<Fragment> fragments, Supplier<Collection<LiveValue>> live) {
         keptLast.clear();
+        nodesCopied = 0;
         if (sightings.size() > SIGHTINGS_REMEMBERED) {
             sightings.clear();
         }
-        Map<Cohort, Cut> cuts = new HashMap<>();
-        List<Fragment> result = new ArrayList<>();
-        for (Fragment fragment : fragments) {
-            result.add(cuts.computeIfAbsent(fragment.cohort(), cohort -> new Cut(cohort, fragments, live))
-                    .apply(fragment));
+        Map<Cohort, List<Integer>> byCohort = new LinkedHashMap<>();
+        for (int i = 0; i < fragments.size(); i++) {
+            byCohort.computeIfAbsent(fragments.get(i).cohort(), _ -> new ArrayList<>())
+                    .add(i);
         }
-        cuts.values().forEach(Cut::commit);
+        List<Fragment> result = new ArrayList<>(fragments);
+        // One at a time, since each cut has an entry for every node of its recipes.
+        byCohort.forEach((cohort, places) -> {
+            Cut cut = new Cut(cohort, fragments, live);
+            for (int place : places) {
+                PlanningBudget.check();
+                result.set(place, cut.apply(fragments.get(place)));
+                PlanningBudget.hold(KeptValueTracker.class, BYTES_OF_A_NODE * nodesCopied);
+            }
+            cut.commit();
+        });
         if (!held.isEmpty()) {
             dropUnreachable(live.get());
         }
@@ -169,6 +182,7 @@ public final class KeptValueTracker {
             this.before = held.getOrDefault(cohort, Set.of());
         }
 
+        @SuppressWarnings("ReferenceEquality") // A copy is equal to its original.
         Fragment apply(Fragment fragment) {
             if (isShared(fragment)) {
                 return fragment;
@@ -176,6 +190,7 @@ public final class KeptValueTracker {
             for (RowExpr node : RowExpr.inputsFirst(fragment.operands(), this::settled)) {
                 if (!sent.containsKey(node)) {
                     sent.put(node, send(node));
+                    nodesCopied += sent.get(node).expr == node ? 0 : 1;
                     marks.sent(node);
                     if (added.contains(node)) {
                         marks.kept(node, fragment);
@@ -251,6 +266,7 @@ public final class KeptValueTracker {
                         .toList();
                 Set<RowExpr> computed = new HashSet<>(RowExpr.inputsFirst(operands, before::contains));
                 for (LiveValue value : live.get()) {
+                    PlanningBudget.check();
                     RowExpr root = value.asSent().apply(cohort);
                     if (computed.contains(root)) {
                         named.put(root, value);

@@ -14,6 +14,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.linear.Bilinear;
@@ -67,6 +68,7 @@ public final class Lowering {
     }
 
     public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
+        PlanningBudget.check();
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;

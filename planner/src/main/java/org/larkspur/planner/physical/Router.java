@@ -9,6 +9,7 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.Patch;
@@ -47,6 +48,7 @@ public final class Router {
 
     /** Where the decision is not legal for this aggregate, the nearest place that is. */
     public Result route(Aggregate aggregate, GramDecision decision) {
+        PlanningBudget.check();
         if (!aggregate.isLegal()) {
             return new Result(aggregate, new Refuse(lowering.crossSiteRows(List.of(aggregate))));
         }

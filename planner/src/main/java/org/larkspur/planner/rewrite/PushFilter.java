@@ -84,7 +84,8 @@ public final class PushFilter implements Rule {
         if (cohort.filters().isEmpty()) {
             return expr;
         }
-        if (simplified.size() > COHORTS_REMEMBERED) {
+        if (simplified.size() > COHORTS_REMEMBERED
+                || (!simplified.containsKey(cohort.filters()) && RowMemo.areTooLarge(simplified.values()))) {
             simplified.clear();
         }
         return simplified

@@ -1,13 +1,17 @@
 package org.larkspur.planner.rewrite;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.budget.PlanningBudget;
 
 /**
  * Something known of every row expression, worked out from what is known of its inputs. Each iteration of a loop adds a
@@ -18,12 +22,19 @@ public final class RowMemo<T> {
     private static final long CELLS_OF_A_GENERATION = 2 << 20;
     private static final long MOST_CELLS = 4 * CELLS_OF_A_GENERATION;
 
+    /** An opaque node keeps its inputs alive unvisited, and a link's score lies just beneath it. */
+    private static final int DEPTH_BENEATH_OPAQUE = 4;
+
+    private static final int MOST_NODES_OF_SEVERAL = 1 << 18;
+
     private final BiFunction<RowExpr, List<T>, T> rule;
     private final ToLongFunction<T> size;
     private final Predicate<RowExpr> opaque;
     private Map<RowExpr, T> young = new HashMap<>();
     private Map<RowExpr, T> old = Map.of();
     private long youngCells;
+    /** A node that is remembered keeps its factor alive. */
+    private long cellsOfYoungFactors;
 
     /** @param rule is given a node and the results for its inputs, and never returns null */
     public RowMemo(BiFunction<RowExpr, List<T>, T> rule) {
@@ -47,15 +58,25 @@ public final class RowMemo<T> {
         return youngCells < MOST_CELLS;
     }
 
+    /** Whether these memos, which may each have walked one long recipe, should be given up before another is begun. */
+    static boolean areTooLarge(Collection<? extends RowMemo<?>> memos) {
+        long nodes = 0;
+        for (RowMemo<?> memo : memos) {
+            nodes += memo.young.size() + memo.old.size();
+        }
+        return nodes > MOST_NODES_OF_SEVERAL;
+    }
+
     public T of(RowExpr root) {
         T known = recall(root);
         if (known != null) {
             return known;
         }
-        if (young.size() > GENERATION || youngCells > CELLS_OF_A_GENERATION) {
+        if (young.size() > GENERATION || Math.max(youngCells, cellsOfYoungFactors) > CELLS_OF_A_GENERATION) {
             old = young;
             young = new HashMap<>();
             youngCells = 0;
+            cellsOfYoungFactors = 0;
         }
         for (RowExpr node : RowExpr.inputsFirst(List.of(root), this::needsNoVisit)) {
             List<T> inputs = new ArrayList<>(node.inputs().size());
@@ -76,9 +97,20 @@ public final class RowMemo<T> {
     }
 
     private void learn(RowExpr node, List<T> inputs) {
+        PlanningBudget.check();
         T result = rule.apply(node, inputs);
         young.put(node, result);
         youngCells += size.applyAsLong(result);
+        cellsOfYoungFactors +=
+                cellsOfFactors(node, inputs.size() < node.inputs().size() ? DEPTH_BENEATH_OPAQUE : 0);
+    }
+
+    private static long cellsOfFactors(RowExpr node, int depth) {
+        long cells = node.op().unperturbed() instanceof RowOp.Product(Matrix factor) ? factor.values().length : 0;
+        for (int i = 0; depth > 0 && i < Math.min(2, node.inputs().size()); i++) {
+            cells += cellsOfFactors(node.input(i), depth - 1);
+        }
+        return cells;
     }
 
     /** Null if it is not known. */

@@ -66,7 +66,7 @@ public final class SkippedRows {
     }
 
     private RowMemo<Outside> outside(RowExpr mask) {
-        if (byMask.size() > MASKS_REMEMBERED) {
+        if (byMask.size() > MASKS_REMEMBERED || (!byMask.containsKey(mask) && RowMemo.areTooLarge(byMask.values()))) {
             byMask.clear();
         }
         return byMask.computeIfAbsent(
