@@ -3,10 +3,8 @@ package org.larkspur.site;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.larkspur.site.OperatorPages.TEXT;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -20,8 +18,6 @@ import org.larkspur.site.store.Published;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
 final class SiteHttp implements AutoCloseable {
-    private static final int MAX_PATH_BYTES = 4096;
-
     private final SiteConfig config;
     private final OperatorPages pages;
     private volatile Optional<SiteNode> node = Optional.empty();
@@ -78,9 +74,9 @@ final class SiteHttp implements AutoCloseable {
         return metrics.scrape();
     }
 
-    private Reply publish(HttpExchange exchange) throws IOException {
-        String folder = new String(exchange.getRequestBody().readNBytes(MAX_PATH_BYTES), UTF_8);
-        if (!isLocal(exchange) || !hasProof(exchange, folder)) {
+    private Reply publish(PageRequest request) throws IOException {
+        String folder = request.body();
+        if (!request.isLocal() || !isProof(request.authorization(), folder)) {
             return new Reply(
                     HttpURLConnection.HTTP_FORBIDDEN,
                     TEXT,
@@ -100,14 +96,7 @@ final class SiteHttp implements AutoCloseable {
         }
     }
 
-    private static boolean isLocal(HttpExchange exchange) {
-        InetAddress caller = exchange.getRemoteAddress().getAddress();
-        return caller.isLoopbackAddress()
-                || caller.equals(exchange.getLocalAddress().getAddress());
-    }
-
-    private boolean hasProof(HttpExchange exchange, String folder) throws IOException {
-        String proof = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+    private boolean isProof(String proof, String folder) throws IOException {
         return MessageDigest.isEqual(
                 proof.getBytes(UTF_8), SiteAdmin.proof(config, folder).getBytes(UTF_8));
     }

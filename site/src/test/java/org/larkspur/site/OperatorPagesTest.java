@@ -10,38 +10,71 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OperatorPagesTest {
-    private static final int PATIENCE_MILLIS = 30_000;
+    /** Less than a silent caller is borne with. */
+    private static final int PATIENCE_MILLIS = 20_000;
 
     private final List<Socket> sockets = new ArrayList<>();
+    private OperatorPages pages;
+    private int port;
 
-    @Test
-    void callersWhoNeverFinishTheirRequestsKeepNobodyFromAPage() throws IOException {
-        int port;
+    @BeforeEach
+    void start() throws IOException {
         try (ServerSocket free = new ServerSocket(0)) {
             port = free.getLocalPort();
         }
-        try (OperatorPages _ = new OperatorPages(
+        pages = new OperatorPages(
                 new SiteConfig.Http("127.0.0.1", port),
-                Map.of(OperatorPages.HEALTH, _ -> OperatorPages.Reply.health(true, "{}")))) {
-            for (int stranger = 0; stranger < 20; stranger++) {
-                send(port, "GET /hea");
-                send(port, "POST /health HTTP/1.1\r\nContent-Length: 100\r\n\r\n");
-            }
-            Socket operator = send(port, "GET /health HTTP/1.1\r\nConnection: close\r\n\r\n");
-
-            assertThat(new String(operator.getInputStream().readAllBytes(), UTF_8))
-                    .startsWith("HTTP/1.1 200");
-        } finally {
-            for (Socket socket : sockets) {
-                socket.close();
-            }
-        }
+                Map.of(OperatorPages.HEALTH, _ -> OperatorPages.Reply.health(true, "{}")));
     }
 
-    private Socket send(int port, String text) throws IOException {
+    @AfterEach
+    void stop() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        pages.close();
+    }
+
+    @Test
+    void callersWhoNeverFinishTheirRequestsKeepNobodyFromAPage() throws IOException {
+        for (int stranger = 0; stranger < 20; stranger++) {
+            send("GET /hea");
+            send("POST /health HTTP/1.1\r\nContent-Length: 100\r\n\r\n");
+        }
+
+        assertThat(replyTo("GET /health HTTP/1.1\r\nConnection: close\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void silentCallersCannotTakeAllTheFiles() throws IOException {
+        for (int stranger = 0; stranger <= OperatorPages.MAX_CALLERS; stranger++) {
+            send("");
+        }
+
+        assertThat(sockets.getFirst().getInputStream().read()).isNegative();
+        assertThat(replyTo("GET /health?full HTTP/1.0\n\n"))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("{}");
+    }
+
+    @Test
+    void whatIsNotHttpGetsNoAnswer() throws IOException {
+        assertThat(replyTo("\r\n\r\n")).isEmpty();
+        assertThat(replyTo("GET /% HTTP/1.1\r\n\r\n")).isEmpty();
+        assertThat(replyTo("GET /health HTTP/1.1\r\nContent-Length: many\r\n\r\n"))
+                .isEmpty();
+    }
+
+    private String replyTo(String request) throws IOException {
+        return new String(send(request).getInputStream().readAllBytes(), UTF_8);
+    }
+
+    private Socket send(String text) throws IOException {
         Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port);
         sockets.add(socket);
         socket.setSoTimeout(PATIENCE_MILLIS);
