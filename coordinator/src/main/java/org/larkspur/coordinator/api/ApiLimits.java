@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * What the API's callers may hold together.
  *
- * @param connections a quarter for those that have shown no token, a quarter for idle ones, and half for open requests
+ * @param connections up to half for open requests, up to a quarter for idle ones, and the rest for those with no token
  * @param bytes for the requests and replies that are too large to count as part of a connection
  * @param patience how long a request waits for its bytes
  */
@@ -23,6 +23,6 @@ record ApiLimits(int connections, long bytes, Duration patience) {
             // The ledger and the sites need files too.
             connections = Math.min(connections, system.getMaxFileDescriptorCount() / 3 * 2);
         }
-        return new ApiLimits((int) connections, heap / 16, Duration.ofSeconds(30));
+        return new ApiLimits((int) connections, heap / 16, Duration.ofHours(1));
     }
 }

@@ -6,6 +6,7 @@ import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.eclipse.jetty.io.EndPoint;
 import org.larkspur.algebra.id.AnalystId;
 
@@ -61,23 +62,20 @@ final class Authenticator {
         while (true) {
             try {
                 route.handle(analyst, http);
-                writeIfLarge(http, lease);
+                writeIfLarge(http, posts ? lease::requireNow : lease::require);
                 return;
             } catch (RequestMemory.NoRoom noRoom) {
-                if (posts) {
-                    throw RequestMemory.full();
-                }
                 lease.await(noRoom.bytes);
             }
         }
     }
 
     /** Javalin would write it after the charge has been given back. */
-    private static void writeIfLarge(Context http, RequestMemory.Lease lease) throws IOException {
+    private static void writeIfLarge(Context http, LongConsumer charge) throws IOException {
         InputStream reply = http.resultInputStream();
         if (reply != null && reply.available() > RequestMemory.FREE_BYTES) {
             http.result(new byte[0]);
-            lease.require(reply.available());
+            charge.accept(reply.available());
             reply.transferTo(http.outputStream());
         }
     }

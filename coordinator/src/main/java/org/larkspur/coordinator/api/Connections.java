@@ -21,9 +21,14 @@ final class Connections implements Connection.Listener {
     private int free;
 
     Connections(ApiLimits limits) {
-        strangers = new EvictableCallers(limits.connections() / 4);
         idle = new EvictableCallers(limits.connections() / 4);
         free = limits.connections() / 2;
+        // Analysts are strangers too until they have shown a token, and a crowd of them may share one address.
+        strangers = new EvictableCallers(() -> limits.connections() / 2 - idle.size() + free());
+    }
+
+    private synchronized int free() {
+        return free;
     }
 
     /** Beneath TLS, so that closing it waits for nothing. */

@@ -17,8 +17,11 @@ final class RequestMemory {
     /** So much counts as part of a connection. */
     static final int FREE_BYTES = 8 << 10;
 
+    /** So much is each analyst's own, so that ordinary replies never queue behind the others' downloads. */
+    private static final int ALLOWANCE_BYTES = 256 << 10;
+
     /** An analyst who holds nothing makes room this often before giving up. */
-    private static final int EVICTIONS_IN_A_WAIT = 10;
+    private static final int EVICTIONS_IN_A_WAIT = 60;
 
     /** The request should let go of what it has read, {@link Lease#await} the bytes, and start again. */
     static final class NoRoom extends RuntimeException {
@@ -49,7 +52,7 @@ final class RequestMemory {
         return new Lease(shares.computeIfAbsent(analyst, _ -> new Share()), hangUp);
     }
 
-    static Rejection full() {
+    private static Rejection full() {
         return Rejection.overloaded("requests and replies that are still on their way fill the memory for them");
     }
 
@@ -66,8 +69,15 @@ final class RequestMemory {
 
         /** @throws NoRoom unless it now holds at least so much */
         void require(long bytes) {
-            if (!tryHold(bytes)) {
+            if (!tryHold(bytes, false)) {
                 throw new NoRoom(bytes);
+            }
+        }
+
+        /** For a reply that cannot be made again. Each analyst may have one beyond the limit. */
+        void requireNow(long bytes) {
+            if (!tryHold(bytes, true)) {
+                throw full();
             }
         }
 
@@ -84,7 +94,7 @@ final class RequestMemory {
         private boolean awaitBriefly(long bytes) throws InterruptedException {
             long deadline = System.nanoTime() + patience.toNanos() / EVICTIONS_IN_A_WAIT;
             synchronized (RequestMemory.this) {
-                while (!tryHold(bytes)) {
+                while (!tryHold(bytes, false)) {
                     long left = deadline - System.nanoTime();
                     if (left <= 0) {
                         return false;
@@ -95,14 +105,16 @@ final class RequestMemory {
             }
         }
 
-        private boolean tryHold(long bytes) {
+        private boolean tryHold(long bytes, boolean mayOverdraw) {
             // In a very small heap the largest reply would otherwise never be served.
             long more = Math.min(bytes, limit) - held;
             if (bytes <= FREE_BYTES || more <= 0) {
                 return true;
             }
             synchronized (RequestMemory.this) {
-                if (limit - used - more < (share.held == held ? 0 : share.held + more)) {
+                boolean alone = share.held == held;
+                boolean fits = limit - used - more >= (alone ? 0 : share.held + more);
+                if (!fits && !(alone && mayOverdraw) && share.held + more > ALLOWANCE_BYTES) {
                     return false;
                 }
                 add(more);

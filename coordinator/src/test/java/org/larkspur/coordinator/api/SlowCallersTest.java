@@ -96,6 +96,28 @@ class SlowCallersTest {
         assertThat(statusOf(ask("di", "/long"))).isEqualTo(200);
     }
 
+    @Test
+    void aCrowdFromOneAddressMayUseAllThePlacesThatAreFree() throws IOException {
+        start(Duration.ofSeconds(1));
+        for (int caller = 0; caller < CONNECTIONS; caller++) {
+            connect("127.0.0.1");
+        }
+
+        for (Socket caller : sockets.reversed()) {
+            assertThat(statusOf(ask(caller, "ada", "GET /short"))).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void othersDownloadsKeepNobodyFromAnOrdinaryReplyOrAnExplanation() throws IOException {
+        start(Duration.ofMillis(200));
+        leaveUnread("ada", "bob", "cy", "di");
+
+        assertThat(statusOf(ask("eve", "/ordinary"))).isEqualTo(200);
+        assertThat(statusOf(ask(connect("127.0.0.1"), "fay", "POST /long"))).isEqualTo(200);
+        assertThat(statusOf(ask(connect("127.0.0.1"), "fay", "POST /long"))).isEqualTo(429);
+    }
+
     private void leaveUnread(String... analysts) throws IOException {
         for (String analyst : analysts) {
             assertThat(statusOf(ask(analyst, "/long"))).isEqualTo(200);
@@ -105,7 +127,7 @@ class SlowCallersTest {
     private void start(Duration patience) throws IOException {
         Path tokens = Files.write(
                 folder.resolve("tokens"),
-                Stream.of("ada", "bob", "cy", "di")
+                Stream.of("ada", "bob", "cy", "di", "eve", "fay")
                         .map(name -> Sha256.hex(name) + " " + name)
                         .toList());
         ApiConfig config = new ApiConfig(address, tls, tokens, Map.of());
@@ -118,6 +140,8 @@ class SlowCallersTest {
             settings.jetty.addConnector((jetty, http) -> HttpsListener.open(jetty, http, config, limits, connections));
             settings.routes.get("/short", guard.guard((_, http) -> http.result("ok")));
             settings.routes.get("/long", guard.guard((_, http) -> http.result(LONG_REPLY)));
+            settings.routes.post("/long", guard.guard((_, http) -> http.result(LONG_REPLY)));
+            settings.routes.get("/ordinary", guard.guard((_, http) -> http.result(new byte[100_000])));
             settings.routes.exception(Rejection.class, (rejection, http) -> http.status(rejection.status()));
             settings.routes.exception(IOException.class, (_, _) -> {});
         });
@@ -135,11 +159,14 @@ class SlowCallersTest {
     }
 
     private Socket ask(String analyst, String path) throws IOException {
-        Socket secured =
-                tls.getSocketFactory().createSocket(connect("127.0.0.1"), "127.0.0.1", address.getPort(), true);
+        return ask(connect("127.0.0.1"), analyst, "GET " + path);
+    }
+
+    private Socket ask(Socket plain, String analyst, String request) throws IOException {
+        Socket secured = tls.getSocketFactory().createSocket(plain, "127.0.0.1", address.getPort(), true);
         secured.getOutputStream()
-                .write("GET %s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n\r\n"
-                        .formatted(path, analyst)
+                .write("%s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\nAuthorization: Bearer %s\r\n\r\n"
+                        .formatted(request, analyst)
                         .getBytes(UTF_8));
         return secured;
     }

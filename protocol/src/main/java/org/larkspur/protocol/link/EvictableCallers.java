@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +23,7 @@ public final class EvictableCallers {
     private static final Logger LOG = LoggerFactory.getLogger(EvictableCallers.class);
     private static final int IPV6_NETWORK_BYTES = 8;
 
-    private final int places;
+    private final IntSupplier places;
     private final Map<Closeable, String> origins = new HashMap<>();
     /** Each origin's callers, with the order of their arrival. */
     private final Map<String, SequencedMap<Closeable, Long>> crowds = new HashMap<>();
@@ -30,6 +31,10 @@ public final class EvictableCallers {
     private long arrivals;
 
     public EvictableCallers(int places) {
+        this(() -> places);
+    }
+
+    public EvictableCallers(IntSupplier places) {
         this.places = places;
     }
 
@@ -49,7 +54,7 @@ public final class EvictableCallers {
             leave(caller);
             origins.put(caller, origin);
             crowds.computeIfAbsent(origin, _ -> new LinkedHashMap<>()).put(caller, arrivals++);
-            if (origins.size() <= places) {
+            if (origins.size() <= places.getAsInt()) {
                 return;
             }
             dropped = crowds.values().stream()
@@ -65,6 +70,10 @@ public final class EvictableCallers {
         } catch (IOException e) {
             LOG.debug("A caller's connection did not close cleanly", e);
         }
+    }
+
+    public synchronized int size() {
+        return origins.size();
     }
 
     public synchronized void leave(Closeable caller) {
