@@ -11,3 +11,4 @@ analysts, and is not given to one who already has over half the room in another 
 
 **Cost.** One analyst alone runs about half as many large jobs at once, and a third as many small ones that are large enough to be counted. A job
 that needs more than is free, which beside one other analyst is a tenth of the heap or more, still waits for the one overdrawn job to end.
+That stays a known issue: only taking memory back from a running job would end it.

@@ -27,6 +27,7 @@ import org.larkspur.language.Rounding;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.language.value.MemoryAccount;
+import org.larkspur.testing.KnownIssue;
 
 @Timeout(60)
 class JobMemoryTest {
@@ -175,6 +176,17 @@ class JobMemoryTest {
 
         askers.getLast().join();
         assertThat(other.isWaiting()).isFalse();
+    }
+
+    @Test
+    @KnownIssue(
+            "H18: a job that needs more than is free waits for another analyst's overdrawn job, however long it runs")
+    void oneAnalystsLongJobsLeaveRoomForAnothersLargeJob() {
+        for (int job = 0; job < 110; job++) {
+            startGreedy(CELLS / 20);
+        }
+
+        assertThat(goesAhead(ofAnyone(), CELLS / 2)).isTrue();
     }
 
     private void startGreedy(int cells) {
