@@ -334,6 +334,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0575](0575-a-new-site-holds-nothing-until-it-speaks.md) | A new site holds nothing until it speaks |
 | [0577](0577-a-candidate-that-never-asks-again.md) | H7: a coordinator that failed to store its vote never stood again |
 | [0586](0586-read-buffers.md) | H16: a site passed its memory limit through buffers that nobody paid for |
+| [0587](0587-replies-that-are-not-read.md) | H17: replies that were read slowly, or never, filled a coordinator's heap |
+| [0588](0588-one-analyst-held-the-jobs-memory.md) | H18: one analyst's long jobs held all the memory for jobs |
+| [0589](0589-planning-could-not-be-stopped.md) | H19: planning went on after its limit, and its memory was charged to nobody |
 | [0590](0590-a-job-waits-for-its-thread.md) | A job waits for its thread |
 | [0591](0591-a-leader-gets-past-a-forgotten-fence.md) | A leader gets past a forgotten fence |
 | [0592](0592-a-ledger-keeps-its-coordinators.md) | H22: going from one coordinator to three hung, with no error |
@@ -342,6 +345,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0595](0595-a-torn-tail-with-a-hole.md) | A torn tail with a hole in it |
 | [0603](0603-a-step-names-its-script.md) | A step names its script |
 | [0604](0604-approving-text-and-dates.md) | Approving scripts on text and dates |
+| [0607](0607-strangers-at-a-port.md) | S7: strangers could use up a port |
 | [0609](0609-skip-holds-without-a-list-of-columns.md) | `skip` holds without a list of columns (S9) |
 | [0610](0610-token-changes-are-kept.md) | `token` keeps every change, and the file's owner (S10) |
 | [0611](0611-a-removed-site-that-served-on.md) | A removed site that served on (S11) |
@@ -377,3 +381,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
 | [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
 | [0843](0843-chaos-without-a-sum.md) | Chaos without a sum, and squares |
+| [0910](0910-a-round-trip-too-large-for-a-site.md) | H2, again: a round trip that was too large for a site was refused whole |
