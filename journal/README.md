@@ -333,6 +333,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0574](0574-a-catalog-has-a-limit.md) | A site's catalog has a limit |
 | [0575](0575-a-new-site-holds-nothing-until-it-speaks.md) | A new site holds nothing until it speaks |
 | [0577](0577-a-candidate-that-never-asks-again.md) | H7: a coordinator that failed to store its vote never stood again |
+| [0583](0583-one-outage-for-each-pair-of-sites.md) | One outage for each pair of sites |
+| [0584](0584-an-outage-begins-when-the-peer-was-last-heard.md) | An outage begins when the peer was last heard |
+| [0585](0585-keep-alives-between-sites.md) | Keep-alives between sites |
 | [0586](0586-read-buffers.md) | H16: a site passed its memory limit through buffers that nobody paid for |
 | [0587](0587-replies-that-are-not-read.md) | H17: replies that were read slowly, or never, filled a coordinator's heap |
 | [0588](0588-one-analyst-held-the-jobs-memory.md) | H18: one analyst's long jobs held all the memory for jobs |
@@ -345,6 +348,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0595](0595-a-torn-tail-with-a-hole.md) | A torn tail with a hole in it |
 | [0603](0603-a-step-names-its-script.md) | A step names its script |
 | [0604](0604-approving-text-and-dates.md) | Approving scripts on text and dates |
+| [0606](0606-a-policy-binds-work-under-way.md) | A policy binds work that is under way |
 | [0607](0607-strangers-at-a-port.md) | S7: strangers could use up a port |
 | [0609](0609-skip-holds-without-a-list-of-columns.md) | `skip` holds without a list of columns (S9) |
 | [0610](0610-token-changes-are-kept.md) | `token` keeps every change, and the file's owner (S10) |
@@ -354,7 +358,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0623](0623-a-submission-waits-for-its-planning.md) | A submission waits for its planning |
 | [0624](0624-failures-that-wait-for-a-use.md) | Failures that wait for a use |
 | [0625](0625-limits-of-the-decoder.md) | P5: an unlisted limit of 32 datasets gave INTERNAL |
+| [0626](0626-the-checks-copies-are-priced.md) | The accuracy check's copies of a masked product are priced |
 | [0627](0627-a-failed-publication-counts-for-nothing.md) | A failed publication counts for nothing (P7) |
+| [0628](0628-mean-keys-beyond-a-double.md) | Mean keys beyond a double |
 | [0700](0700-what-the-ledger-deletes.md) | Where the ledger deletes, truncates or replaces a file |
 | [0701](0701-damage-spread-by-snapshots.md) | A snapshot spread the leader's damage |
 | [0720](0720-what-the-boundary-log-deletes.md) | What the boundary log deletes, and why each is safe |
