@@ -1,6 +1,7 @@
 package org.larkspur.planner.physical;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.linear.Bilinear;
@@ -69,6 +71,7 @@ public final class Lowering {
     }
 
     public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
+        PlanningBudget.check();
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
@@ -118,9 +121,8 @@ public final class Lowering {
                     .needs()
                     .forEach(need -> tables.merge(need.key(), need, Coverage::union));
         }
-        List<MaskedProduct> products = tables.values().stream()
-                .flatMap(table -> masked(table).stream())
-                .toList();
+        Map<Fragment.Moments, MaskedProduct> products = new LinkedHashMap<>();
+        tables.values().forEach(table -> masked(table).ifPresent(product -> products.put(table.fragment(), product)));
         return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
                 .at(first.origin().line());
     }
