@@ -37,6 +37,7 @@ public final class Lowering {
     final SiteGroups groups;
     final RowMemo<RowTraits> traits = RowTraits.memo();
     final RewriteRules rules;
+    private final Rounding rounding;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
@@ -47,6 +48,7 @@ public final class Lowering {
     public Lowering(SiteGroups groups, Rounding rounding) {
         this.groups = groups;
         this.rules = new RewriteRules(traits, groups, rounding);
+        this.rounding = rounding;
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }
@@ -58,7 +60,7 @@ public final class Lowering {
                     Fragment written = demand.fragment();
                     List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
-                            : SplitTerms.of(demand, groups);
+                            : SplitTerms.of(demand, groups, rounding);
                     if (terms.isEmpty()) {
                         return Stream.of(demand);
                     }
@@ -78,10 +80,11 @@ public final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
-        // Across sites there is no other way to compute it, and so nothing to fall back on.
-        Set<Bound> ofWeights =
-                bilinear.filter(_ -> !pieces.isEmpty()).map(hoistGram::premises).orElse(Set.of());
-        if (!ofWeights.isEmpty() && !stages.contains(Stage.LOGICAL)) {
+        Set<Bound> ofWeights = bilinear.map(found ->
+                        pieces.isEmpty() ? hoistGram.premisesAcrossSites(fragment, found) : hoistGram.premises(found))
+                .orElse(Set.of());
+        // Across sites there is no other way to compute it, so there the premises stay, and must hold.
+        if (!ofWeights.isEmpty() && !pieces.isEmpty() && !stages.contains(Stage.LOGICAL)) {
             return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
         }
         premises.addAll(ofWeights);

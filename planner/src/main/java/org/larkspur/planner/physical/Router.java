@@ -166,7 +166,8 @@ public final class Router {
     private void assume(Stage stage, Bound bound, Cohort rows, Aggregate aggregate, List<Premise> premises) {
         // Rows that the script has removed are nobody's concern. Those that a mask has only zeroed still are.
         boolean removesRows = !aggregate.written().cohort().filters().isEmpty();
-        Fragment count = bound.count(removesRows ? rows : Cohort.allOf(rows.base()));
+        boolean onlyThose = removesRows && groups.localize(bound.count(rows)).isPresent();
+        Fragment count = bound.count(onlyThose ? rows : Cohort.allOf(rows.base()));
         Fragment sent = rewrite(Stage.FUSION, count, aggregate, premises);
         premises.add(new Premise(stage, bound, combine(pass(sent))));
     }
