@@ -327,6 +327,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0556](0556-values-that-no-run-disturbed.md) | Four kinds of value that no perturbed run disturbed (R6) |
 | [0557](0557-ranges-a-first-attempt.md) | Jumps that every run passes by luck: a first attempt at ranges (R7, still open) |
 | [0558](0558-chaos-late-in-a-long-loop.md) | Chaos that began after 2,048 turns was not seen (R8) |
+| [0559](0559-rewrites-that-changed-the-value.md) | Rewrites that changed the value (R9) |
+| [0560](0560-terms-that-cancel-across-sites.md) | Terms that cancel across sites (R10) |
 | [0571](0571-names-are-charged-like-cells.md) | Names are charged like cells |
 | [0572](0572-plans-before-admission.md) | H2: one script ran a site out of memory, and other jobs then hung there |
 | [0573](0573-evidence-by-threshold.md) | H3: column means by segment killed a site |
@@ -387,4 +389,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
 | [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
 | [0843](0843-chaos-without-a-sum.md) | Chaos without a sum, and squares |
+| [0870](0870-chaos-in-one-cell.md) | Chaos in one cell, and without a sum (R8) |
+| [0871](0871-a-pending-height-of-one.md) | A pending height of one (W10) |
+| [0872](0872-the-run-with-zeros-starts-early.md) | The run with zeros starts early |
 | [0910](0910-a-round-trip-too-large-for-a-site.md) | H2, again: a round trip that was too large for a site was refused whole |
