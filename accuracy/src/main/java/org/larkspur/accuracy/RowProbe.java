@@ -22,6 +22,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
+import org.larkspur.planner.masked.CheckedCopies;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.rewrite.RowMemo;
 
@@ -46,7 +47,6 @@ final class RowProbe {
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private static final int DIGITS_OF_A_LITERAL = 12;
-    private static final int LARGE_TABLE = 1024;
     private static final Perturbation AMPLIFIED = new Perturbation(2, true, false);
 
     private final RowMemo<Exposure> exposures = Exposure.memo();
@@ -153,7 +153,7 @@ final class RowProbe {
     private static boolean isLargeTable(Fragment fragment) {
         return fragment instanceof Fragment.KeptGramProduct
                 || (fragment instanceof Fragment.Moments
-                        && (long) fragment.resultRows() * fragment.resultCols() > LARGE_TABLE);
+                        && (long) fragment.resultRows() * fragment.resultCols() > CheckedCopies.LARGE_TABLE);
     }
 
     private static List<Matrix> broadcastsOf(List<Question> questions) {

@@ -22,6 +22,7 @@ import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.Lowering;
+import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
 
@@ -84,6 +85,10 @@ public final class PlannedRun {
     public Optional<Forcing> answer(List<Reply> replies) {
         Optional<Stage> failed = premises.answer(replies.subList(aggregates().size(), replies.size()));
         if (failed.isPresent()) {
+            // Only a product across sites keeps its premises once their stage is given up.
+            if (!plan().forcing().stages().contains(failed.get())) {
+                throw PlanNode.Failure.lackOfDigits(List.of()).reason();
+            }
             return failed.map(replanner::restartWithout);
         }
         int first = 0;

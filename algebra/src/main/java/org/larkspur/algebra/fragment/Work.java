@@ -22,4 +22,9 @@ public record Work(List<Fragment> fragments, Set<Lineage> retained, List<RangeCh
         fragments = List.copyOf(fragments);
         retained = Set.copyOf(retained);
     }
+
+    /** Some of its fragments with their checks, as a step of their own. */
+    public Work part(List<Fragment> some, Set<Lineage> retainedAfter) {
+        return new Work(some, retainedAfter, checks);
+    }
 }

@@ -62,6 +62,7 @@ final class MemoryConsortium implements Consortium {
     int mostKept;
     int largestRecipe;
     Predicate<Fragment> refuses = _ -> false;
+    Predicate<Work> tooLarge = _ -> false;
     Runnable beforeEachTrip = () -> {};
 
     MemoryConsortium atLenders(String name, Matrix data) {
@@ -169,8 +170,12 @@ final class MemoryConsortium implements Consortium {
         Map<Lineage, RowExpr> before = Map.copyOf(held);
         rangeChecks += work.checks().size();
         received.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(work.fragments());
+        boolean refused = tooLarge.test(work);
         List<Answer> answers = work.fragments().stream()
                 .map(fragment -> {
+                    if (refused) {
+                        return Refusal.TOO_LARGE;
+                    }
                     List<RangeCheck> checks = work.checks().stream()
                             .filter(check -> check.fragment().equals(fragment) && !refuses.test(fragment))
                             .toList();
