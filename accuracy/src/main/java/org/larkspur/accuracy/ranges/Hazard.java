@@ -1,6 +1,7 @@
 package org.larkspur.accuracy.ranges;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -15,7 +16,9 @@ import org.larkspur.kernels.ranges.Range;
 enum Hazard {
     /** Sums and products, whose errors the perturbed runs measure well. */
     NONE,
-    /** A curved function, which is harmless unless its argument is near a pole or an edge, or has hardly a digit. */
+    /** A curved function that has no pole or edge, and is harmless unless its argument has hardly a digit. */
+    SMOOTH,
+    /** Any other curved function. */
     CURVE,
     /** A jump or a clamp. */
     JUMP,
@@ -23,6 +26,15 @@ enum Hazard {
     KINK;
 
     private static final double NEGLIGIBLE = 0x1p-36;
+    private static final Set<UnaryOp> WITHOUT_POLES = Set.of(
+            UnaryOp.EXP,
+            UnaryOp.SIGMOID,
+            UnaryOp.SIN,
+            UnaryOp.COS,
+            UnaryOp.ATAN,
+            UnaryOp.SINH,
+            UnaryOp.COSH,
+            UnaryOp.TANH);
 
     static Hazard of(RangeCheck check) {
         List<RowExpr> nodes = check.nodes();
@@ -45,6 +57,7 @@ enum Hazard {
         }
         return switch (nodes.get(at).op()) {
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> NONE;
+            case RowOp.Unary(UnaryOp function) when WITHOUT_POLES.contains(function) -> SMOOTH;
             case RowOp.Unary(UnaryOp function) ->
                 function.isTranscendental() || function == UnaryOp.SQRT ? CURVE : JUMP;
             case RowOp.Binary(BinaryOp function) ->

@@ -121,9 +121,10 @@ public final class MeasuredRanges implements RangeObserver {
         Matrix allowance = allowance(entry, answer, kinked);
         Optional<RangeCheck> check =
                 late ? Optional.empty() : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
-        boolean checksCurves =
-                !place.restsOnLoop() || turns.isRefuted() || (turns.isFirst() && wanted.size() < FEW_CHECKS);
-        if (check.isPresent() && !mayTrust(check.get(), place, checksCurves)) {
+        Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
+                ? Hazard.SMOOTH
+                : turns.isFirst() && wanted.size() < FEW_CHECKS ? Hazard.CURVE : Hazard.JUMP;
+        if (check.isPresent() && !mayTrust(check.get(), place, mildestChecked)) {
             return RangedMatrix.anything(answer);
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
@@ -173,9 +174,9 @@ public final class MeasuredRanges implements RangeObserver {
                 .map(RangeCheck::allowance);
     }
 
-    private boolean mayTrust(RangeCheck check, Place place, boolean checksCurves) {
+    private boolean mayTrust(RangeCheck check, Place place, Hazard mildestChecked) {
         Hazard hazard = Hazard.of(check);
-        if (hazard == Hazard.NONE || (hazard == Hazard.CURVE && !checksCurves)) {
+        if (hazard.compareTo(mildestChecked) < 0) {
             return true;
         }
         // The ranges have only narrowed since, unless they have been given a kink.
@@ -187,7 +188,7 @@ public final class MeasuredRanges implements RangeObserver {
         for (Fragment part : parts.apply(check.fragment())) {
             trusted &= broadcasts
                     .checkOf(part, RangeCheck.Scope.SHARE_OF_KINK, Matrix.scalar(KINK_OF_A_PART))
-                    .map(ofPart -> mayTrust(ofPart, place, checksCurves))
+                    .map(ofPart -> mayTrust(ofPart, place, mildestChecked))
                     .orElse(true);
         }
         Lineage name = check.lineage();

@@ -55,6 +55,17 @@ class DividedStepsTest {
         scripts.assertRight(CARRIED);
     }
 
+    /** Only a check of the rows' ranges finds this tie. */
+    @Test
+    void eachPartTakesItsChecksOfRangesAlong() {
+        consortium.tooLarge = work -> work.fragments().size() > 1;
+
+        scripts.assertFails("""
+                p = exp(X[, 1]); d = mean(p * 7) / mean(p) / 7 - 1
+                B = mean(p * (d * p / p != 11 * 2 ^ (-52))) + mean(p > mean(p))
+                """, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     @Test
     void aStepThatTheWireCannotCarryIsNeverSent() throws InterruptedException {
         List<Work> sent = new ArrayList<>();
