@@ -193,11 +193,12 @@ public final class MeasuredRanges implements RangeObserver {
         }
         Lineage name = check.lineage();
         int share = place.inLoop() ? 2 : 1;
+        WantedCheck one = new WantedCheck(check, place.line());
         if (wanted.size() < MOST_CHECKS / share
-                && cellsOfChecks < MOST_CELLS_OF_CHECKS / share
+                && cellsOfChecks + one.cells() <= MOST_CELLS_OF_CHECKS / share
                 && !wanted.containsKey(name)) {
-            wanted.put(name, new WantedCheck(check, place.line()));
-            cellsOfChecks += wanted.get(name).cells();
+            wanted.put(name, one);
+            cellsOfChecks += one.cells();
         }
         return trusted
                 && switch (wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN) {
