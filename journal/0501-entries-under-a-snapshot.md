@@ -15,7 +15,7 @@ after the snapshot. A deposed leader so kept its own entries under it, and repli
 - `Replicator` builds its own requests. At the snapshot's index it takes the term from the snapshot, and it never names a commit index beyond what it sends.
 
 `StartupCheck` applies the same rule to what a crash or an earlier release has left. It also sets aside a log that was fed such entries, which shows as a
-change of term without the entry that every leader begins with. A ledger that was fed them and has since taken a snapshot over the place is not found.
+change of term without the entry that every leader begins with. A ledger that was fed them and has since taken a snapshot over the place is the subject of `0922`.
 
 **Tests.** `CatchUpTest.entriesThatNeverCommittedDoNotSurviveUnderASnapshot`, `StartupCheckTest`, `SeededElectionsTest.norWithSnapshotsAndDamagedLogs`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A lone ledger that is damaged, or does not reach its mark, stops the start with nothing changed. An entry that is torn beyond the mark was never acknowledged, and
 stops nothing. If the operator creates `accept-loss`, `Salvage` writes a new ledger of all that is whole, on both sides of the damage, and the old one is kept.
-A job that was running at the damage may lack a piece of its outputs, so it runs again. A job whose own acceptance was hit is lost, and so is all under a damaged image.
+A job that was running at the damage may lack a piece of its outputs, so it runs again. Since `0921`, all this takes damage to two copies.
 A short or missing pack is padded, so that only the pieces that it lost fail their checksums.
 
 **Tests.** Three in `LoneCoordinatorTest`: the damaged entry, the old disk and the short pack. Its test of a torn entry used to damage an acknowledged result, and

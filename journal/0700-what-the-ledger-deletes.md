@@ -4,8 +4,9 @@ L1, L4, L5 and L6 each removed something on too little evidence. These are all t
 
 | Where | What | Why it is safe |
 |---|---|---|
-| `Snapshots.save` | the draft, the older image, and packs that the new one does not name | The packs, the image and the folder are synced first. If syncing a pack fails, no snapshot follows, and a restart replays the log |
+| `Snapshots.save` | the draft, the older image, and packs that the new one does not name | The packs, the image and the folder are synced first, and what is new in them is read back (`0920`). If that fails for a pack, no snapshot follows, and a restart replays the log |
 | `Snapshots.load` | files that the image does not name | The image has passed its checksum, and the log that carries on from it writes them again. If that log is behind the mark, a lone coordinator stops before this; one of three does not vote until it has the entries again |
+| `Snapshots.mendImage` | a lone coordinator's image, or its spare | It cannot be read or fails its checksum, and the other passes |
 | `Snapshots.pad` | lengthens a short pack | No byte is overwritten, and the zeros fail their checksums |
 | `PackFiles.dropRecovery` | an attempt's stored replies | A committed entry has ended the attempt, and no snapshot names the file |
 | `PackFiles.overwrite` | one piece that could not be read | The new bytes match that piece's own checksum |
@@ -22,6 +23,3 @@ L1, L4, L5 and L6 each removed something on too little evidence. These are all t
 | `StartupCheck` | its probe, `accept-loss`, and a half-written salvage | They hold nothing, or only copies. Consent is for one start |
 | `HighWaterMark` | overwritten in place; emptied if a peer has seen a later one | Either way a bad mark counts as missing, and the floor then comes from all the peers |
 | `PeerHighWaterMark` | replaced by a rename | An older revision only notices fewer restored backups |
-
-One gap remains. A snapshot does not read its packs back before the log's copy goes, so a piece that rots in between has one copy fewer. A lone coordinator then has none,
-and says so for that result.

@@ -21,6 +21,11 @@ record LedgerFolder(Path root) {
         return root.resolve(GROUP.toString());
     }
 
+    /** Left by a {@link StateComparison}. It moves with the ledger that it speaks of. */
+    Path outvoted() {
+        return root.resolve("outvoted");
+    }
+
     Path log() {
         return group().resolve("current");
     }

@@ -2,6 +2,11 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -16,35 +21,51 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@link JobTable} as Ratis wants it: fed with committed entries, saved in snapshots and restored from them. */
 final class LedgerMachine extends BaseStateMachine {
     /** The reply to a void entry. Any other is answered with the term that it leaves in force. */
     static final Message VOID = Message.valueOf("void");
 
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
     private static final long LEAST_BYTES_TO_RECLAIM = 32 << 20;
     /** A snapshot writes out every job's row, so the more jobs there are the more it must free. */
     private static final long BYTES_TO_RECLAIM_PER_JOB = 4 << 10;
 
     private final Retention retention;
     private final RecoveryGuard recoveryGuard;
-    private final Snapshots snapshots = new Snapshots();
+    private final boolean alone;
+    private final Snapshots snapshots;
+    /** The extents of the open pack, each with the index of the entry that brought it. */
+    private final Map<Extent, Long> sinceSnapshot = new LinkedHashMap<>();
+
     private final SnapshotHolds holds = new SnapshotHolds();
     private volatile PackFiles packs;
     private volatile JobTable table;
+    private SpareEntries spares;
+    private volatile StateDigest digest;
     private boolean receivingSnapshot;
     private long droppedAtSnapshot;
     private long bytesSinceSnapshot;
     private volatile long wantedInSnapshot = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean logFailed;
 
-    LedgerMachine(Retention retention, RecoveryGuard recoveryGuard) {
-        this.retention = retention;
+    LedgerMachine(LedgerConfig config, RecoveryGuard recoveryGuard) {
+        retention = config.retention();
+        alone = config.isAlone();
+        snapshots = new Snapshots(alone);
         this.recoveryGuard = recoveryGuard;
     }
 
     JobTable table() {
         return table;
+    }
+
+    /** As of the last {@link Command.Age}, which is the same entry at every coordinator that is up to date. */
+    Optional<StateDigest> digest() {
+        return Optional.ofNullable(digest);
     }
 
     PackFiles packs() {
@@ -56,12 +77,16 @@ final class LedgerMachine extends BaseStateMachine {
         super.initialize(server, group, storage);
         snapshots.init(storage);
         packs = new PackFiles(snapshots.folder());
+        spares = new SpareEntries(snapshots.folder());
         reinitialize();
     }
 
     @Override
     public synchronized void reinitialize() throws IOException {
         packs.close();
+        spares.close();
+        sinceSnapshot.clear();
+        digest = null;
         table = new JobTable(snapshots.load(), retention, packs);
         droppedAtSnapshot = 0;
         bytesSinceSnapshot = 0;
@@ -98,14 +123,36 @@ final class LedgerMachine extends BaseStateMachine {
         LogEntryProto logged = transaction.getLogEntry();
         try {
             recoveryGuard.advanceMark();
-            boolean valid = table.apply(
-                    LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData()));
+            LedgerEntry entry =
+                    LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData());
+            if (alone) {
+                spares.add(logged.getTerm(), logged.getIndex(), entry);
+            }
+            boolean valid = table.apply(entry);
+            packs.takeAppended().forEach(extent -> sinceSnapshot.put(extent, logged.getIndex()));
+            if (!alone && entry.command() instanceof Command.Age) {
+                digest =
+                        new StateDigest(TermIndex.valueOf(logged), table.image().rows());
+            }
             bytesSinceSnapshot += logged.getSerializedSize();
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
             return CompletableFuture.completedFuture(valid ? Message.valueOf(Long.toString(table.term())) : VOID);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Ratis calls this for its own entries, which open its terms. */
+    @Override
+    public synchronized void notifyTermIndexUpdated(long term, long index) {
+        try {
+            if (alone) {
+                spares.addOpening(term, index);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        super.notifyTermIndexUpdated(term, index);
     }
 
     /** Ratis stays up after this, but fails every later write. */
@@ -173,6 +220,8 @@ final class LedgerMachine extends BaseStateMachine {
         long earliestCut = Math.max(snapshotIndex(), lastEntry.getIndex() - retention.logEntries() / 2);
         try {
             packs.seal();
+            readBack();
+            spares.close();
         } catch (IOException e) {
             // A second sync could succeed although the bytes are gone. The log still has them, and a restart replays
             // it.
@@ -185,6 +234,39 @@ final class LedgerMachine extends BaseStateMachine {
         return holds.cutAt(lastEntry.getIndex(), Math.max(earliestCut, 0));
     }
 
+    /** The log is about to go, so this is the last chance to write again what the disk has not kept. */
+    private void readBack() throws IOException {
+        List<Extent> written = List.copyOf(sinceSnapshot.keySet());
+        if (!written.isEmpty() && Files.notExists(packs.path(written.getFirst().pack()))) {
+            Files.createFile(packs.path(written.getFirst().pack()));
+        }
+        List<Extent> unsound = packs.unsoundOnDisk(written);
+        for (Extent extent : unsound) {
+            LOG.error("{} does not read back as it was written, and is written again from the log", extent);
+            packs.overwrite(extent, fromLog(extent));
+        }
+        if (!packs.unsoundOnDisk(unsound).isEmpty()) {
+            throw new IOException("the disk does not keep what is written to " + unsound.getFirst());
+        }
+        sinceSnapshot.clear();
+    }
+
+    private byte[] fromLog(Extent extent) throws IOException {
+        LogEntryProto logged =
+                getServer().join().getDivision(getGroupId()).getRaftLog().get(sinceSnapshot.get(extent));
+        if (logged != null) {
+            for (byte[] attached : LedgerEntry.decode(
+                            logged.getStateMachineLogEntry().getLogData())
+                    .attachments()
+                    .values()) {
+                if (extent.matches(attached)) {
+                    return attached;
+                }
+            }
+        }
+        throw new IOException("the log has no copy of " + extent);
+    }
+
     @Override
     public StateMachineStorage getStateMachineStorage() {
         return snapshots;
@@ -193,6 +275,7 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public synchronized void close() throws IOException {
         packs.close();
+        spares.close();
         receivingSnapshot = false;
         notifyAll();
     }

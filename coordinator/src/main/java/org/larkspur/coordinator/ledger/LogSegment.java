@@ -16,6 +16,7 @@ import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
@@ -89,8 +90,8 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, boolean wh
         return "log_%d-%d".formatted(first, last().getIndex());
     }
 
-    /** Reads the file again, for every entry that passes its checksum, with its command, on either side of any damage. */
-    List<LogEntryProto> soundEntries() throws IOException {
+    /** Every entry that passes its checksum, with its command, on either side of any damage. */
+    static List<LogEntryProto> soundEntriesIn(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         List<LogEntryProto> sound = new ArrayList<>();
         int at = HEADER.length;
@@ -100,6 +101,20 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, boolean wh
             at = frame.isPresent() ? frame.get().end() : nextFrame(bytes, at);
         }
         return sound;
+    }
+
+    static byte[] header() {
+        return HEADER.clone();
+    }
+
+    static byte[] frame(LogEntryProto entry) throws IOException {
+        int length = entry.getSerializedSize();
+        int checked = CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+        byte[] bytes = new byte[checked + Integer.BYTES];
+        CodedOutputStream.newInstance(bytes).writeMessageNoTag(entry);
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, checked);
+        return ByteBuffer.wrap(bytes).putInt(checked, (int) checksum.getValue()).array();
     }
 
     /** The damaged entry's own length is tried first, since what an analyst wrote in it could look like an entry. */
@@ -127,12 +142,16 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, boolean wh
     }
 
     /** Every leader begins its term with an entry that lists the members, so any other change of term joins two histories. */
+    static boolean hasTermAfter(TermIndex previous, LogEntryProto entry) {
+        return entry.getTerm() == previous.getTerm()
+                || (entry.getTerm() > previous.getTerm() && entry.hasConfigurationEntry());
+    }
+
     private static void requireNext(TermIndex previous, LogEntryProto entry) throws DamagedLedger {
         if (entry.getIndex() != previous.getIndex() + 1) {
             throw new DamagedLedger("entry %d is missing or unsound".formatted(previous.getIndex() + 1));
         }
-        if (entry.getTerm() != previous.getTerm()
-                && (entry.getTerm() < previous.getTerm() || !entry.hasConfigurationEntry())) {
+        if (!hasTermAfter(previous, entry)) {
             throw new DamagedLedger("entry %s does not follow from %s".formatted(TermIndex.valueOf(entry), previous));
         }
     }

@@ -5,12 +5,15 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.UncachedFile;
 
 /**
  * The documents of all jobs, appended to a few large files. A snapshot seals the open pack and then simply names the
@@ -28,6 +31,7 @@ final class PackFiles implements Closeable {
 
     private final Path folder;
     private final Map<JobId, String> openRecovery = new HashMap<>();
+    private final List<Extent> appended = new ArrayList<>();
     private String openName;
     private RandomAccessFile open;
 
@@ -42,7 +46,34 @@ final class PackFiles implements Closeable {
         }
         Extent extent = new Extent(openName, open.getFilePointer(), bytes.length, Checksum.of(bytes));
         open.write(bytes);
+        appended.add(extent);
         return extent;
+    }
+
+    /** What has been appended since the last call, but for recovery logs. */
+    List<Extent> takeAppended() {
+        List<Extent> taken = List.copyOf(appended);
+        appended.clear();
+        return taken;
+    }
+
+    /** Those of one sealed pack's extents that the disk itself does not give back as they were written. */
+    List<Extent> unsoundOnDisk(List<Extent> extents) throws IOException {
+        List<Extent> unsound = new ArrayList<>();
+        if (!extents.isEmpty()) {
+            try (UncachedFile pack = new UncachedFile(path(extents.getFirst().pack()))) {
+                for (Extent extent : extents) {
+                    try {
+                        if (!extent.matches(pack.read(extent.offset(), extent.length()))) {
+                            unsound.add(extent);
+                        }
+                    } catch (IOException unreadable) {
+                        unsound.add(extent);
+                    }
+                }
+            }
+        }
+        return unsound;
     }
 
     Extent appendRecovery(JobId job, byte[] bytes) throws IOException {
@@ -109,6 +140,7 @@ final class PackFiles implements Closeable {
     @Override
     public void close() throws IOException {
         openRecovery.clear();
+        appended.clear();
         if (open != null) {
             open.close();
             open = null;

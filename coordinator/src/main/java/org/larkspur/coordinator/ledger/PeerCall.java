@@ -14,7 +14,9 @@ enum PeerCall {
     /** For a {@link PeerReport}. */
     REPORT,
     /** For a sound copy of a piece of a document. */
-    PIECE;
+    PIECE,
+    /** For a {@link StateDigest}. */
+    DIGEST;
 
     private static final int MAX_BYTES = 16 << 20;
 

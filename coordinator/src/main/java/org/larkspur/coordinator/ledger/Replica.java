@@ -40,6 +40,7 @@ final class Replica implements Closeable {
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
 
     private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
+    private static final Duration BETWEEN_COMPARISONS = Duration.ofSeconds(1);
     private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
     /** A candidate asks for votes at least once in each election timeout. */
@@ -59,6 +60,7 @@ final class Replica implements Closeable {
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
     private Scrubber scrubber;
+    private StateComparison comparison;
     private RaftServer server;
     private RaftServer.Division raft;
 
@@ -77,6 +79,8 @@ final class Replica implements Closeable {
             scrubber = new Scrubber(machine, clients.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
+            comparison = new StateComparison(machine, clients.values(), folder);
+            own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
             watchProgress();
         } catch (IOException | RuntimeException e) {
             close();
@@ -117,7 +121,7 @@ final class Replica implements Closeable {
     }
 
     boolean hasStopped() {
-        return !info().isAlive() || machine.hasLogFailed() || progress.hasStalled();
+        return !info().isAlive() || machine.hasLogFailed() || progress.hasStalled() || comparison.isOutvoted();
     }
 
     boolean hasCaughtUp() {
@@ -235,7 +239,7 @@ final class Replica implements Closeable {
         List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
-        machine = new LedgerMachine(config.retention(), recoveryGuard);
+        machine = new LedgerMachine(config, recoveryGuard);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))

@@ -13,9 +13,9 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.protocol.disk.Durable;
 
 /**
- * Makes a lone coordinator a new ledger from what is whole in a damaged one: the snapshot, the log up to the damage, and
- * every result that was begun after it. A job that was running where entries are missing may lack a piece of its outputs,
- * so its later entries are left out, and it runs again.
+ * Makes a lone coordinator a new ledger from what is whole in a damaged one: the snapshot, the log, and the
+ * {@link SpareEntries} where the log is unsound. If an entry is in neither, a job that was running there may lack a piece of
+ * its outputs, so its later entries are left out, and it runs again.
  */
 final class Salvage {
     private final JobTable table;
@@ -24,14 +24,20 @@ final class Salvage {
 
     private TermIndex last;
     private boolean pastGap;
+    private boolean joinsHistories;
 
     private Salvage(JobTable table, TermIndex snapshot) {
         this.table = table;
         last = snapshot;
     }
 
-    /** Writes one snapshot and no log. The damaged ledger is only read. */
-    static void write(LedgerFolder damaged, LedgerFolder salvaged, Retention retention) throws IOException {
+    /**
+     * Writes one snapshot and no log. The damaged ledger is only read.
+     *
+     * @return the last entry, if none before it is missing
+     */
+    static Optional<TermIndex> write(LedgerFolder damaged, LedgerFolder salvaged, Retention retention)
+            throws IOException {
         Path folder = Durable.createFolder(salvaged.snapshot());
         TermIndex snapshot = TermIndex.INITIAL_VALUE;
         JobTable.Image image = JobTable.Image.EMPTY;
@@ -46,21 +52,49 @@ final class Salvage {
         }
         for (Path pack : Snapshots.packLengths(damaged.snapshot(), image).keySet()) {
             if (Files.exists(pack)) {
-                Files.copy(pack, folder.resolve(pack.getFileName()));
+                share(pack, folder.resolve(pack.getFileName()));
             }
         }
         try (PackFiles packs = new PackFiles(folder)) {
             Salvage salvage = new Salvage(new JobTable(image, retention, packs), snapshot);
+            SpareEntries.Reader spares = new SpareEntries.Reader(damaged.snapshot());
             for (LogSegment segment : LogSegment.readAll(damaged.log())) {
-                for (LogEntryProto entry : segment.soundEntries()) {
+                for (LogEntryProto entry : LogSegment.soundEntriesIn(segment.file())) {
+                    salvage.replayBefore(entry.getIndex(), spares);
                     salvage.replay(entry);
                 }
             }
+            salvage.replayBefore(Long.MAX_VALUE, spares);
             if (salvage.last.getIndex() >= 0) {
-                Snapshots.writeImage(folder, salvage.last, salvage.table.image());
+                Snapshots.writeImage(folder, salvage.last, withoutRecovery(salvage.table.image()));
             }
+            Snapshots.sync(folder);
+            return salvage.pastGap || salvage.joinsHistories ? Optional.empty() : Optional.of(salvage.last);
         }
-        Snapshots.sync(folder);
+    }
+
+    /** A sealed pack does not change, so a second link will do, and needs no room. */
+    private static void share(Path pack, Path link) throws IOException {
+        try {
+            Files.createLink(link, pack);
+        } catch (IOException | UnsupportedOperationException _) {
+            Files.copy(pack, link);
+        }
+    }
+
+    /** Any recovery log may lack a piece, so the jobs that were running begin a new attempt. */
+    private static JobTable.Image withoutRecovery(JobTable.Image image) {
+        return new JobTable.Image(
+                image.term(),
+                image.rows().stream().map(row -> row.without(Document.RECOVERY)).toList(),
+                image.values(),
+                image.clock());
+    }
+
+    private void replayBefore(long index, SpareEntries.Reader spares) throws IOException {
+        for (var spare = spares.nextBefore(index); spare.isPresent(); spare = spares.nextBefore(index)) {
+            replay(spare.get());
+        }
     }
 
     private void replay(LogEntryProto logged) throws IOException {
@@ -73,6 +107,7 @@ final class Salvage {
             // The entry that started the ledger's clock may be missing, and until then wall times would forget jobs.
             table.apply(new LedgerEntry(table.term(), new Command.Age(1), Map.of()));
         }
+        joinsHistories |= !LogSegment.hasTermAfter(last, logged);
         last = TermIndex.valueOf(logged);
         if (!logged.hasStateMachineLogEntry()) {
             return;

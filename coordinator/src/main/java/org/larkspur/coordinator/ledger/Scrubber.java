@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.id.JobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +80,7 @@ final class Scrubber {
                 received.read(extent);
             } catch (IOException damage) {
                 Optional<byte[]> copy = Optional.of(readOwn(machine, piece.getKey()))
-                        .filter(own -> isCopyOf(extent, own))
+                        .filter(extent::matches)
                         .or(() -> copyFrom(answering, piece.getKey(), extent));
                 if (copy.isPresent()) {
                     received.overwrite(extent, copy.get());
@@ -90,10 +89,6 @@ final class Scrubber {
                 }
             }
         }
-    }
-
-    private static boolean isCopyOf(Extent extent, byte[] bytes) {
-        return bytes.length == extent.length() && Checksum.of(bytes) == extent.checksum();
     }
 
     private static byte[] readOwn(LedgerMachine machine, Piece piece) {
@@ -140,7 +135,7 @@ final class Scrubber {
         for (PeerClient peer : List.copyOf(answering)) {
             try {
                 byte[] copy = peer.call(PeerCall.PIECE, LedgerEntry.JSON.writeValueAsBytes(piece));
-                if (isCopyOf(extent, copy)) {
+                if (extent.matches(copy)) {
                     return Optional.of(copy);
                 }
             } catch (IOException e) {

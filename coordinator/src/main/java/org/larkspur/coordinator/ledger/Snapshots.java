@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -27,6 +29,7 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.UncachedFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +38,16 @@ final class Snapshots implements StateMachineStorage {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
     private static final Pattern IMAGE = Pattern.compile("image-(\\d+)-(\\d+)\\.json\\.gz");
 
+    private static final String SPARE = "spare-";
+
+    private final boolean keepsSpare;
     private Path folder;
     private volatile SnapshotInfo latest;
+
+    /** @param keepsSpare whether to write each image twice, for want of a peer that could replace a damaged one */
+    Snapshots(boolean keepsSpare) {
+        this.keepsSpare = keepsSpare;
+    }
 
     @Override
     public void init(RaftStorage storage) throws IOException {
@@ -62,8 +73,12 @@ final class Snapshots implements StateMachineStorage {
     }
 
     static Optional<TermIndex> newestIn(Path folder) throws IOException {
-        return LedgerFolder.list(folder, "image-").stream()
-                .map(file -> IMAGE.matcher(file.getFileName().toString()))
+        return newestIn(folder, "");
+    }
+
+    private static Optional<TermIndex> newestIn(Path folder, String prefix) throws IOException {
+        return LedgerFolder.list(folder, prefix + "image-").stream()
+                .map(file -> IMAGE.matcher(file.getFileName().toString().substring(prefix.length())))
                 .filter(Matcher::matches)
                 .map(name -> TermIndex.valueOf(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
                 .max(Comparator.naturalOrder());
@@ -71,15 +86,48 @@ final class Snapshots implements StateMachineStorage {
 
     /** An image that passes its checksum and is not understood is not damaged: another release may have written it. */
     static JobTable.Image readImage(Path folder, TermIndex lastEntry) throws IOException {
-        Path file = imageFile(folder, lastEntry);
+        return LedgerEntry.JSON.readValue(unpack(imageFile(folder, lastEntry)), JobTable.Image.class);
+    }
+
+    private static byte[] unpack(Path file) throws IOException {
         byte[] packed = Files.readAllBytes(file);
-        byte[] json;
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
-            json = in.readAllBytes();
+            return in.readAllBytes();
         } catch (IOException e) {
             throw new DamagedLedger(file.getFileName() + " is unsound (" + e.getMessage() + ")");
         }
-        return LedgerEntry.JSON.readValue(json, JobTable.Image.class);
+    }
+
+    /** If just one of the newest image and its spare is sound, it replaces the other. */
+    static void mendImage(Path folder) throws IOException {
+        Optional<TermIndex> newest = Stream.concat(newestIn(folder).stream(), newestIn(folder, SPARE).stream())
+                .max(Comparator.naturalOrder());
+        if (newest.isPresent()) {
+            Path image = imageFile(folder, newest.get());
+            Path spare = spareOf(image);
+            if (isSound(image)) {
+                if (!isSound(spare)) {
+                    Durable.copy(image, spare);
+                }
+            } else if (isSound(spare)) {
+                LOG.error("{} is missing or damaged, and is restored from its spare", image);
+                Durable.copy(spare, image);
+            }
+        }
+    }
+
+    /** A bad sector shows as a read that fails. */
+    private static boolean isSound(Path image) {
+        try {
+            unpack(image);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static Path spareOf(Path image) {
+        return image.resolveSibling(SPARE + image.getFileName());
     }
 
     static void requireWholePacks(Path folder, JobTable.Image image) throws IOException {
@@ -101,16 +149,32 @@ final class Snapshots implements StateMachineStorage {
 
     /** The packs must have been sealed. */
     void save(TermIndex lastEntry, JobTable.Image image) throws IOException {
-        writeImage(folder, lastEntry, image);
+        byte[] packed = pack(image);
+        if (keepsSpare) {
+            write(spareOf(imageFile(folder, lastEntry)), packed);
+        }
+        write(imageFile(folder, lastEntry), packed);
         adopt(lastEntry, image);
     }
 
     static void writeImage(Path folder, TermIndex lastEntry, JobTable.Image image) throws IOException {
-        Path draft = folder.resolve("draft");
-        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft), 1 << 16)) {
+        write(imageFile(folder, lastEntry), pack(image));
+    }
+
+    private static byte[] pack(JobTable.Image image) throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(packed, 1 << 16)) {
             LedgerEntry.JSON.writeValue(out, image);
         }
-        Durable.move(draft, imageFile(folder, lastEntry));
+        return packed.toByteArray();
+    }
+
+    /** It gets its name only once the disk has given it back. */
+    private static void write(Path file, byte[] packed) throws IOException {
+        Path draft = Files.write(file.resolveSibling("draft"), packed);
+        Durable.sync(draft);
+        UncachedFile.require(draft, packed);
+        Durable.move(draft, file);
     }
 
     @Override
@@ -145,6 +209,7 @@ final class Snapshots implements StateMachineStorage {
         Durable.sync(folder);
         latest = new FileListSnapshotInfo(
                 needed.stream().map(file -> new FileInfo(file, null)).toList(), lastEntry);
+        needed.add(spareOf(imageFile(folder, lastEntry)));
         keepOnly(needed);
     }
 

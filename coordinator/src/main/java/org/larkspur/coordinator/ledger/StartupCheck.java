@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.FileUtils;
 import org.larkspur.protocol.disk.Durable;
@@ -80,6 +81,9 @@ final class StartupCheck {
     private StoredLedger readAmongPeers() throws IOException {
         StoredLedger stored;
         try {
+            if (Files.exists(folder.outvoted())) {
+                throw new DamagedLedger("its jobs differ from those on which the other coordinators agree");
+            }
             stored = StoredLedger.read(folder, true);
         } catch (DamagedLedger damage) {
             LOG.error(
@@ -101,6 +105,7 @@ final class StartupCheck {
     /** There is nobody to catch up from, so only the operator can say that what is missing is gone for good. */
     private StoredLedger readAlone() throws IOException {
         finishSalvage();
+        Snapshots.mendImage(folder.snapshot());
         try {
             StoredLedger stored = StoredLedger.read(folder, false);
             if (stored.isEmpty() && stored.segments().isEmpty()) {
@@ -114,18 +119,36 @@ final class StartupCheck {
             return stored;
         } catch (DamagedLedger damage) {
             Path consent = config.stateDir().resolve(ACCEPT_LOSS);
-            if (!Files.exists(consent)) {
+            Path draft = config.stateDir().resolve(SALVAGED + ".draft");
+            boolean isAll = salvageInto(draft);
+            if (!isAll && !Files.exists(consent)) {
+                FileUtils.deleteFully(draft);
                 throw new IOException(("the ledger in %s is damaged or out of date: %s. Nothing has been changed. Put"
                                 + " back a sound copy, or create the file %s to go on with the jobs that are whole")
                         .formatted(folder.root(), damage.getMessage(), consent));
             }
-            LOG.error("going on with the jobs that are whole, although {}", damage.getMessage());
-            Path draft = config.stateDir().resolve(SALVAGED + ".draft");
-            FileUtils.deleteFully(draft);
-            Salvage.write(folder, new LedgerFolder(draft), config.retention());
+            LOG.error(
+                    "going on with {}, although {}",
+                    isAll ? "every job" : "the jobs that are whole",
+                    damage.getMessage());
             Durable.move(draft, config.stateDir().resolve(SALVAGED));
             finishSalvage();
+            Snapshots.mendImage(folder.snapshot());
             return StoredLedger.read(folder, false);
+        }
+    }
+
+    /** @return whether the salvage has every entry up to the mark */
+    private boolean salvageInto(Path draft) throws IOException {
+        FileUtils.deleteFully(draft);
+        try {
+            Optional<TermIndex> whole = Salvage.write(folder, new LedgerFolder(draft), config.retention());
+            return whole.isPresent()
+                    && promised.isPresent()
+                    && whole.get().compareTo(promised.get().lastEntry()) >= 0;
+        } catch (IOException e) {
+            FileUtils.deleteFully(draft); // It may be what has filled the disk.
+            throw e;
         }
     }
 

@@ -87,6 +87,7 @@ class CatchUpTest {
             awaitServed(victim, done);
             awaitServed(cluster.others(leader).getLast(), done);
             for (Node node : cluster.others(victim)) {
+                node.ledger.replica().machine().takeSnapshot();
                 Folders.flipByte(Folders.named(node.stateDir, "pack-").getFirst(), 400_000);
             }
             await().atMost(Coordinators.PATIENCE).until(() -> {
@@ -113,6 +114,7 @@ class CatchUpTest {
             victim.stop();
             Folders.empty(victim.stateDir);
             String done = leader.ada().complete(1, 1000);
+            leader.ledger.replica().machine().takeSnapshot();
             Folders.flipByte(Folders.named(leader.stateDir, "pack-").getFirst(), 400_000);
             String large = fillASegment(leader);
             cutTheLog(cluster, leader);

@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
@@ -184,7 +188,7 @@ class LoneCoordinatorTest {
     }
 
     @Test
-    void aDamagedEntryStopsTheStartAndThenCostsOnlyItsOwnJobARun() throws IOException {
+    void anEntryThatIsDamagedInBothCopiesStopsTheStartAndThenCostsOnlyItsOwnJobARun() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String before = node.ada().complete(1, 1);
@@ -194,6 +198,7 @@ class LoneCoordinatorTest {
             node.stop();
             Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
             Folders.flipByte(log, 400_000);
+            Folders.flipByte(Folders.named(node.stateDir, "spare-entries-").getFirst(), 400_000);
             byte[] damaged = Files.readAllBytes(log);
 
             assertThatThrownBy(node::start).hasMessageContaining("accept-loss");
@@ -211,6 +216,97 @@ class LoneCoordinatorTest {
             assertThat(Folders.named(node.stateDir.resolve("damaged-1"), "log_inprogress")
                             .getFirst())
                     .hasBinaryContent(damaged);
+        }
+    }
+
+    /** Each time in the ledger that the last repair has left. */
+    @Test
+    void noResultIsLostWithAnyOneEntryOrWithTheWholeLog() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            Map<String, JsonNode> acknowledged = new HashMap<>();
+            for (String hit : List.of("Accept", "Inaugurate", "Start", "Extend", "Complete", "all")) {
+                String id = node.ada().complete(1, 2000);
+                acknowledged.put(id, node.ada().job(id));
+                node.stop();
+                Path log = Folders.named(LedgerFolder.in(node.stateDir).log(), "log_inprogress")
+                        .getFirst();
+                if (hit.equals("all")) {
+                    Files.delete(log);
+                } else {
+                    Folders.flipByte(log, Files.readString(log, ISO_8859_1).indexOf(hit));
+                }
+
+                restart(cluster);
+
+                acknowledged.forEach(
+                        (job, before) -> assertThat(node.ada().job(job)).as(hit).isEqualTo(before));
+            }
+            acknowledged.keySet().forEach(job -> node.ada().assertDrawn(job, 1, 2000));
+        }
+    }
+
+    @Test
+    void aJobThatWasRunningOutlivesItsDamagedAcceptance() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().submit("{'script': 'persist', 'request_id': 'r'}");
+            await().atMost(Coordinators.PATIENCE).until(() -> node.ledger.pieces(new JobId(id), Document.RECOVERY) > 0);
+            node.stop();
+            Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
+            Folders.flipByte(log, Files.readString(log, ISO_8859_1).indexOf("Accept"));
+
+            restart(cluster);
+            cluster.engine.release.countDown();
+
+            assertThat(node.ada().submit("{'script': 'persist', 'request_id': 'r'}"))
+                    .isEqualTo(id);
+            assertThat(node.ada().awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    @Test
+    void noResultIsLostWithEitherCopyOfTheImage() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 10);
+            node.ledger.replica().machine().takeSnapshot();
+            node.stop();
+            LedgerFolder ledger = LedgerFolder.in(node.stateDir);
+            for (Path segment : Folders.named(ledger.log(), "log_")) {
+                Files.delete(segment);
+            }
+
+            for (String hit : List.of("image-", "spare-image-", "image-")) {
+                node.stop();
+                Folders.flipByte(Folders.named(ledger.snapshot(), hit).getFirst(), 40);
+                restart(cluster);
+                node.ada().assertDrawn(id, 1, 10);
+            }
+            node.stop();
+            Files.delete(Folders.named(ledger.snapshot(), "image-").getFirst());
+            restart(cluster);
+            node.ada().assertDrawn(id, 1, 10);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotWritesAgainWhatItsPackHasLost(boolean wholePack) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 3000);
+            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
+            if (wholePack) {
+                Files.delete(pack);
+            } else {
+                Folders.flipByte(pack, 2_000_000);
+            }
+
+            node.ledger.replica().machine().takeSnapshot();
+            restart(cluster);
+
+            node.ada().assertDrawn(id, 1, 3000);
         }
     }
 

@@ -1,0 +1,115 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.testing.KnownIssue;
+
+@Execution(ExecutionMode.CONCURRENT)
+class StateComparisonTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aLedgerWhoseSnapshotLacksAResultIsSetAsideAndFilledAgain() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node odd = cluster.nodes.getFirst();
+            String id = restartWithAResultMissingAt(cluster, List.of(odd));
+
+            odd.awaitRole(ReplicaStatus.Role.STOPPED);
+            odd.stop();
+            odd.start();
+
+            await().atMost(Coordinators.PATIENCE).until(() -> hasResult(odd, id));
+            assertThat(Folders.named(odd.stateDir.resolve("damaged-1"), "image-"))
+                    .hasSize(1);
+            // Each now has packs and a snapshot of its own, or none.
+            await().atMost(Coordinators.PATIENCE).until(() -> {
+                List<Optional<String>> digests = cluster.nodes.stream()
+                        .map(node -> node.ledger.replica().machine().digest().map(StateDigest::text))
+                        .distinct()
+                        .toList();
+                return digests.size() == 1 && digests.getFirst().isPresent();
+            });
+            for (Node sound : cluster.others(odd)) {
+                assertThat(hasStopped(sound)).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void digestsOfDifferentEntriesDoNotContradictEachOther() {
+        StateDigest own = new StateDigest(TermIndex.valueOf(2, 1), List.of());
+
+        assertThat(own.contradicts(new StateDigest(TermIndex.valueOf(2, 10), List.of()).text()))
+                .isFalse();
+        assertThat(own.contradicts("")).isFalse();
+    }
+
+    @Test
+    @KnownIssue("L1: a wrong state that has reached two of three ledgers outvotes the right one")
+    void aResultThatOnlyOneLedgerStillHasIsKept() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node sound = cluster.nodes.getFirst();
+            List<Node> fed = cluster.others(sound);
+            String id = restartWithAResultMissingAt(cluster, fed);
+
+            await().atMost(Coordinators.PATIENCE)
+                    .until(() -> hasStopped(sound) || fed.stream().allMatch(node -> hasResult(node, id)));
+
+            assertThat(fed).allMatch(node -> hasResult(node, id));
+        }
+    }
+
+    /** As an earlier release left a ledger that was fed a deposed leader's entries, and then took a snapshot. */
+    private static String restartWithAResultMissingAt(Coordinators cluster, List<Node> fed) throws IOException {
+        String id = cluster.leader().ada().complete(1, 10);
+        for (Node node : cluster.nodes) {
+            await().atMost(Coordinators.PATIENCE).until(() -> hasResult(node, id));
+        }
+        for (Node node : fed) {
+            await().atMost(Coordinators.PATIENCE)
+                    .until(() -> node.ledger.replica().machine().takeSnapshot() >= 0);
+            // Nobody is to need this snapshot.
+            long covered = node.ledger.replica().machine().getLatestSnapshot().getIndex();
+            for (Node other : cluster.nodes) {
+                await().atMost(Coordinators.PATIENCE)
+                        .until(() -> other.ledger.replica().info().getLastAppliedIndex() >= covered);
+            }
+        }
+        for (Node node : cluster.nodes) {
+            node.stop();
+        }
+        for (Node node : fed) {
+            Path snapshot = LedgerFolder.in(node.stateDir).snapshot();
+            TermIndex last = Snapshots.newestIn(snapshot).orElseThrow();
+            JobTable.Image image = Snapshots.readImage(snapshot, last);
+            Snapshots.writeImage(
+                    snapshot, last, new JobTable.Image(image.term(), List.of(), image.values(), image.clock()));
+        }
+        for (Node node : cluster.nodes) {
+            node.start();
+        }
+        return id;
+    }
+
+    private static boolean hasResult(Node node, String id) {
+        return node.ledger.job(new JobId(id)).filter(Job::hasEnded).isPresent();
+    }
+
+    private static boolean hasStopped(Node node) {
+        return node.ledger.status().role() == ReplicaStatus.Role.STOPPED;
+    }
+}
