@@ -22,13 +22,21 @@ public final class BlockBuffer implements AutoCloseable {
     }
 
     MemorySegment pagesFor(long bytes) {
-        long whole = Math.ceilDiv(bytes, PAGE) * PAGE;
+        long whole = inWholePages(bytes);
         if (room.byteSize() < whole) {
             close();
             arena = Arena.ofShared();
             room = arena.allocate(whole, PAGE);
         }
         return room.asSlice(0, whole);
+    }
+
+    long bytes() {
+        return room.byteSize();
+    }
+
+    static long inWholePages(long bytes) {
+        return Math.ceilDiv(bytes, PAGE) * PAGE;
     }
 
     /** Each takes the other's memory, with what is in it. */

@@ -7,13 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,25 +19,20 @@ public final class DirectReader implements AutoCloseable {
 
     static final int AHEAD = 8;
 
-    /** Enough for two circular scans. */
-    private static final int MOST_READ_AHEAD = 2 * AHEAD;
-
-    private static final Executor READERS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("read-ahead").factory());
-
-    /** @param whole whether the buffer holds the block */
-    private record Reading(BlockBuffer buffer, CompletableFuture<Boolean> whole) {}
-
     private final Path file;
     private final MemorySegment cells;
     private final long blockBytes;
-    private final SequencedMap<Integer, Reading> readings = new LinkedHashMap<>();
-    private final Deque<BlockBuffer> spare = new ArrayDeque<>();
+    private final ReadAhead ahead;
     private volatile boolean warned;
     private boolean closed;
 
     /** @param cells the file's blocks as they are mapped, which serve where the file system reads nothing directly */
     public DirectReader(Path file, MemorySegment cells, long rowBytes) {
+        this(file, cells, rowBytes, ReadAhead.OF_PROCESS);
+    }
+
+    DirectReader(Path file, MemorySegment cells, long rowBytes, ReadAhead ahead) {
+        this.ahead = ahead;
         this.file = file;
         this.cells = cells;
         this.blockBytes = rowBytes * Table.BLOCK_ROWS;
@@ -52,42 +40,15 @@ public final class DirectReader implements AutoCloseable {
 
     /** The block in that buffer. Nothing has checked it. */
     public MemorySegment read(int block, BlockBuffer into) {
-        Reading early = claim(block);
-        boolean whole = early == null ? fill(into, block) : takeOver(early, into);
+        readAheadOf(block);
+        boolean whole = ahead.take(this, block, into) || fill(into, block);
         return whole ? into.first(lengthOf(block)) : into.copyOf(cells.asSlice(block * blockBytes, lengthOf(block)));
     }
 
-    private synchronized Reading claim(int block) {
-        Reading early = readings.remove(block);
-        int next = block + AHEAD;
-        if (!closed && next * blockBytes < cells.byteSize() && !readings.containsKey(next) && makeRoom()) {
-            BlockBuffer buffer = spare.isEmpty() ? new BlockBuffer() : spare.pop();
-            readings.put(next, new Reading(buffer, CompletableFuture.supplyAsync(() -> fill(buffer, next), READERS)));
-        }
-        return early;
-    }
-
-    /** The oldest reading is likely for a circular scan that has ended. */
-    private boolean makeRoom() {
-        if (readings.size() == MOST_READ_AHEAD
-                && readings.firstEntry().getValue().whole().isDone()) {
-            spare.push(readings.pollFirstEntry().getValue().buffer());
-        }
-        return readings.size() < MOST_READ_AHEAD;
-    }
-
-    private boolean takeOver(Reading early, BlockBuffer into) {
-        boolean whole = early.whole().join();
-        into.swap(early.buffer());
-        giveBack(early.buffer());
-        return whole;
-    }
-
-    private synchronized void giveBack(BlockBuffer buffer) {
-        if (closed) {
-            buffer.close();
-        } else {
-            spare.push(buffer);
+    private synchronized void readAheadOf(int block) {
+        int next = block + ahead.depthFor(blockBytes);
+        if (!closed && next > block && next * blockBytes < cells.byteSize()) {
+            ahead.begin(this, next, blockBytes, buffer -> fill(buffer, next));
         }
     }
 
@@ -112,11 +73,6 @@ public final class DirectReader implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        for (var reading : readings.values()) {
-            var _ = reading.whole().whenComplete((_, _) -> reading.buffer().close());
-        }
-        readings.clear();
-        spare.forEach(BlockBuffer::close);
-        spare.clear();
+        ahead.forget(this);
     }
 }

@@ -8,11 +8,14 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectReaderTest {
@@ -52,6 +55,34 @@ class DirectReaderTest {
             Files.write(file, new byte[cells.length]);
             assertThat(readAhead.address()).isEqualTo(buffer.first(0).address());
             assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(DirectReader.AHEAD));
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void manyTablesShareOneLimitAndThoseAtRestGiveWay() throws InterruptedException {
+        ReadAhead ahead = new ReadAhead(16L * BLOCK_BYTES);
+        List<DirectReader> tables = Stream.generate(
+                        () -> new DirectReader(file, MemorySegment.ofArray(cells), ROW_BYTES, ahead))
+                .limit(20)
+                .toList();
+        try (BlockBuffer buffer = new BlockBuffer()) {
+            for (int block = 0; block < 20; block++) {
+                for (DirectReader table : tables) {
+                    assertThat(table.read(block, buffer).toArray(ValueLayout.JAVA_BYTE))
+                            .isEqualTo(expected(block));
+                    assertThat(ahead.held()).isBetween(1L, 16L * BLOCK_BYTES);
+                }
+            }
+            DirectReader last = new DirectReader(file, MemorySegment.ofArray(cells), ROW_BYTES, ahead);
+            while (!ahead.take(last, 0, buffer)) {
+                ahead.begin(last, 0, BLOCK_BYTES, _ -> true);
+                Thread.sleep(1);
+            }
+        }
+        tables.forEach(DirectReader::close);
+        while (ahead.held() > 0) {
+            Thread.sleep(1);
         }
     }
 
