@@ -11,7 +11,7 @@ its open segment back, said that both copies were whole, and served on. The segm
 `line.wanted`. Until that line is in the log, or `record-loss` has been run, nothing leaves and the site does not start. A rotation keeps
 a file that was replaced, so that its lines are put back first.
 
-**Still open.** Older segments that go while the open one is untouched, or while the site is down, look exactly like those that an operator may
+**Left open, until `0923`.** Older segments that go while the open one is untouched, or while the site is down, look exactly like those that an operator may
 move away by hand. They stop nothing, and fail the audit. Stopping for them would stop every site that has moved some.
 
 **Tests.** `BoundaryLogTest`: `olderSegmentsThatWentWithTheOpenOneStopTheLogAndItsNextStartUntilTheyAreBack`, the two after it, and

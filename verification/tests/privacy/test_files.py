@@ -1,6 +1,10 @@
 """What lenders' own kinds of file can give away: by their headers, their schemas, their lack of keys and their gaps."""
 
 import json
+import os
+import stat
+from contextlib import ExitStack
+from pathlib import Path
 
 import larkspur
 import numpy as np
@@ -31,8 +35,16 @@ def lender(tmp_path_factory):
     write(own / "families.csv", key=range(ROWS), children=np.arange(ROWS) % 3)
     write(own / "statements.csv", name=np.repeat(["Alice Smith", "Bob Jones"], 60), balance=range(120))
     write(own / "ages.csv", age=np.arange(ROWS) % 50 + 20)
-    with running_cluster(folder / "run", folder / "data", rtt_ms=1) as cluster:
-        yield cluster
+    with ExitStack() as stack:
+        stack.callback(os.umask, os.umask(0o022))  # As systemd gives a service.
+        yield stack.enter_context(running_cluster(folder / "run", folder / "data", rtt_ms=1))
+
+
+@pytest.mark.parametrize("node", ["lender", "coordinator-1"])
+def test_other_users_cannot_read_a_nodes_state(lender, node):
+    state = Path(lender.nodes[node]["dir"])
+    for folder in (state, state.parent / "marks", lender.folder / "nodes"):
+        assert not folder.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO), folder
 
 
 @pytest.mark.parametrize("row", ["Alice Smith,68138.1", "1,Alice Smith", 'Alice Smith,"$68,138.10"', "Alice Smith,01/27/1980"])

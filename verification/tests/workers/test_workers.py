@@ -28,6 +28,13 @@ def test_a_worker_is_a_process_of_its_own_that_scans(spark):
         assert spark.copies(worker)
 
 
+def test_other_users_cannot_read_a_workers_blocks_or_sparks_files(spark):
+    states = {node: Path(spark.cluster.nodes[node]["dir"]) for node in (SITE, MASTER, *WORKERS)}
+
+    for folder in [*(states[worker] for worker in WORKERS), *(state.parent / "scratch" for state in states.values())]:
+        assert not folder.stat().st_mode & 0o077, folder
+
+
 def test_the_master_and_each_worker_tell_how_they_are(spark):
     assert spark.health(MASTER) == (200, "serving")
     assert spark.metrics(MASTER) == {

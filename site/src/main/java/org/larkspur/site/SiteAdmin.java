@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.source.ImportException;
@@ -67,8 +68,11 @@ public final class SiteAdmin {
             if (lock.tryLock() == null) {
                 throw new IOException(config.name() + " is running; stop it first");
             }
-            return new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
-                    .write(new MissingLine(config.markDir()).read(), reason);
+            RecordedLoss loss = new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy());
+            Optional<LogHead> missing = new MissingLine(config.markDir()).read();
+            return config.keptSegments().loss().isPresent()
+                    ? loss.writeKnown(missing, reason)
+                    : loss.write(missing, reason);
         }
     }
 

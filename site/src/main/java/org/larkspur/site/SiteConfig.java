@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.protocol.disk.PrivateFolder;
+import org.larkspur.site.boundary.KeptSegments;
 
 /**
  * What a site's operator decides, as one JSON file. Only {@code stateDir} may be lost without harm.
@@ -86,6 +88,16 @@ public record SiteConfig(
     @JsonIgnore
     public SiteId site() {
         return new SiteId(name);
+    }
+
+    /** Before anything is written in them. */
+    void makeFoldersPrivate() throws IOException {
+        PrivateFolder.forOwner(stateDir);
+        PrivateFolder.forOwner(markDir);
+    }
+
+    KeptSegments keptSegments() {
+        return new KeptSegments(boundaryLog, boundaryLogCopy, boundaryLogArchives, markDir);
     }
 
     private static boolean lies(Path path, Path within) {

@@ -59,6 +59,7 @@ public final class SiteMain {
     }
 
     private static void run(SiteConfig config, Workers workers) throws IOException, InterruptedException {
+        config.makeFoldersPrivate();
         Path lockFile = lockFileOf(config);
         try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {

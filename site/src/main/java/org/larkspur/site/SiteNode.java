@@ -20,6 +20,7 @@ import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.LinkDialer;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.KeptSegments;
 import org.larkspur.site.boundary.LogArchiver;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
@@ -40,6 +41,7 @@ public record SiteNode(
         Evaluator evaluator,
         BoundaryLog log,
         LogArchiver archiver,
+        Scheduler.Repetition segmentChecks,
         Gateway gateway,
         ProtocolVersion protocol)
         implements AutoCloseable {
@@ -47,6 +49,7 @@ public record SiteNode(
     /** Longer than the 120 s for which a job waits for a site. */
     private static final Duration GRACE = Duration.ofMinutes(3);
 
+    private static final Duration SEGMENT_CHECK_PERIOD = Duration.ofSeconds(10);
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
     /** Checks all of a lender of 480 GB in eight hours, for about a thousandth of a core. */
     private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
@@ -58,8 +61,15 @@ public record SiteNode(
         if (!credentials.identity().equals(new Identity(config.name(), Role.SITE))) {
             throw new IOException(tls.certificate() + " is not the certificate of the site " + config.name());
         }
+        config.makeFoldersPrivate();
         PolicyFile policy = new PolicyFile(config.policyFile());
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
+        KeptSegments segments = config.keptSegments();
+        log.check(segments);
+        if (log.lostSegments().isPresent()) {
+            log.close();
+            throw log.lostSegments().get();
+        }
         StoreSettings settings = storeSettings(config, policy);
         // Without its list of versions the site would go back to its first data, and nobody would be told.
         if (log.head().seq() > 0 && Files.notExists(settings.archiveFolder())) {
@@ -91,11 +101,13 @@ public record SiteNode(
         LogArchiver archiver = new LogArchiver(
                 config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives(), config.markDir());
         archiver.start(Scheduler.system());
-        return new SiteNode(store, evaluator, log, archiver, gateway, protocol);
+        Scheduler.Repetition segmentChecks = Scheduler.system().every(SEGMENT_CHECK_PERIOD, () -> log.check(segments));
+        return new SiteNode(store, evaluator, log, archiver, segmentChecks, gateway, protocol);
     }
 
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */
     public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets) throws IOException {
+        config.makeFoldersPrivate();
         SiteStore.open(storeSettings(config, new PolicyFile(config.policyFile())), datasets)
                 .close();
     }
@@ -138,6 +150,9 @@ public record SiteNode(
         if (gateway.logRolledBack()) {
             return Optional.of("boundary log rolled back");
         }
+        if (log.lostSegments().isPresent()) {
+            return Optional.of("boundary log lacks old segments");
+        }
         return log.failing() ? Optional.of("boundary log unwritable") : Optional.empty();
     }
 
@@ -162,6 +177,7 @@ public record SiteNode(
     @Override
     public void close() {
         silence();
+        segmentChecks.cancel();
         archiver.close();
         evaluator.close();
         store.close();

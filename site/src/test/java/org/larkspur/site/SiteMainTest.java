@@ -14,8 +14,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.identity.Authority;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Published;
@@ -139,6 +143,49 @@ class SiteMainTest {
         assertThat(output(start()))
                 .contains("error: " + file + ": column 'a' appears twice\n")
                 .doesNotContain("\tat ");
+    }
+
+    @Test
+    void aSiteWhoseOldSegmentsHaveVanishedWaitsUntilTheLossIsRecorded() throws Exception {
+        try (BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy())) {
+            log.append(Collections.nCopies(3, Release.control("coordinator-1", "heartbeat", new byte[1])))
+                    .join();
+        }
+        List<Path> copies = List.of(config.boundaryLog(), config.boundaryLogCopy());
+        String segment = "%018d.jsonl";
+        List<String> lines = Files.readAllLines(config.boundaryLog().resolve(segment.formatted(1)));
+        for (Path copy : copies) {
+            for (int seq = 1; seq <= 3; seq++) {
+                Files.writeString(copy.resolve(segment.formatted(seq)), lines.get(seq - 1) + "\n");
+            }
+        }
+        Files.createDirectories(config.markDir().resolve("store"));
+        assertThat(config.keptSegments().loss()).isEmpty();
+        for (Path copy : copies) {
+            Files.delete(copy.resolve(segment.formatted(1)));
+        }
+
+        assertThat(output(start())).contains("error: lines 1 to 1 of the boundary log");
+
+        SiteAdmin.recordLogLoss(config, "a careless script");
+        start();
+        await(() -> get("/health").contains("serving"));
+    }
+
+    @Test
+    void closesTheFoldersThatAnEarlierReleaseLeftOpenButLeavesTheLogToItsGroup() throws Exception {
+        List<Path> folders =
+                List.of(config.stateDir(), config.markDir(), config.boundaryLog(), config.boundaryLogCopy());
+        for (Path folder : folders) {
+            Files.setPosixFilePermissions(Files.createDirectory(folder), PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+
+        start();
+        await(() -> get("/health").contains("serving"));
+
+        assertThat(folders)
+                .map(folder -> PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+                .containsExactly("rwx------", "rwx------", "rwxr-x---", "rwxr-x---");
     }
 
     private Process start() throws IOException {

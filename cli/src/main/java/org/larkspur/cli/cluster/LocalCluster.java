@@ -19,6 +19,7 @@ import org.larkspur.cli.node.JavaCommand;
 import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.cli.shaper.ControlPort;
 import org.larkspur.cli.shaper.LinkTraffic;
+import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.SiteConfig;
 
 /** A cluster that has been laid out in a folder, whatever of it is running. */
@@ -181,6 +182,7 @@ public final class LocalCluster {
 
     Process spawn(String name) throws IOException {
         RunFolder.Node node = folder.node(name);
+        PrivateFolder.forOwner(folder.nodes());
         Files.createDirectories(node.state());
         return new Daemon(node).start(commandOf(name));
     }

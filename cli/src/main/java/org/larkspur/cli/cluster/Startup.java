@@ -16,6 +16,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.Json;
+import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.policy.PolicyFile;
 
 /** {@code cluster up}: founds a cluster or brings one back, and waits until jobs can run. If it fails, it stops what it started. */
@@ -51,6 +52,7 @@ public final class Startup {
         try (FileChannel _ = folder.lock()) {
             clearFailedBootstrap();
             Files.createFile(folder.unfinished());
+            PrivateFolder.forOwner(folder.nodes());
             progress.println("Preparing the sites' data and keys ...");
             ClusterLayout layout = bootstrap.prepare(folder, conditions, progress);
             launchOnFreePorts(layout);

@@ -28,6 +28,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.larkspur.protocol.PeriodicTask;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.PrivateFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,8 @@ final class Replica implements Closeable {
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
         folder = LedgerFolder.in(config.stateDir());
+        PrivateFolder.forOwner(config.stateDir());
+        PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());
         mark = own(new HighWaterMark(config.markDir()));
         recoveryGuard = new RecoveryGuard(mark);

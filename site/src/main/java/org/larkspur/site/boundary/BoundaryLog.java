@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.protocol.disk.PrivateFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +49,7 @@ public final class BoundaryLog implements AutoCloseable {
     private boolean hadOlderSegment;
     private volatile LogHead head;
     private volatile boolean failing;
+    private volatile Optional<LinesLostException> lostSegments = Optional.empty();
     private final AtomicLong commits = new AtomicLong();
 
     /** @throws LinesLostException if lines are lost from both copies, in which case the site must not serve */
@@ -99,7 +100,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     /**
      * Whether the log passed through this line. If not, both copies were rolled back, and the site must not serve. An
-     * earlier line that neither copy has any more is archived, and left to the audit. So is one from before a recorded loss.
+     * earlier line that neither copy has any more is left to {@link KeptSegments} and the audit. So is one from before a recorded loss.
      *
      * @throws UncheckedIOException if a copy that may have the line cannot be read
      */
@@ -131,6 +132,19 @@ public final class BoundaryLog implements AutoCloseable {
             throw new UncheckedIOException(doubt.get());
         }
         return !contradicted;
+    }
+
+    /** Nothing is written, and so nothing leaves, from a check that finds a loss until one that finds none. */
+    public void check(KeptSegments segments) {
+        try {
+            lostSegments = segments.loss();
+        } catch (IOException e) {
+            LOG.warn("The boundary log's old segments could not be checked: {}", e.toString());
+        }
+    }
+
+    public Optional<LinesLostException> lostSegments() {
+        return lostSegments;
     }
 
     /** Whether the last attempt to write failed. */
@@ -171,7 +185,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     private void seal() throws IOException {
         for (LogFolder folder : folders) {
-            Durable.createFolder(folder.path());
+            PrivateFolder.forOwnerAndGroup(folder.path());
             JsonFile.write(folder.seal(), head);
         }
     }
@@ -260,6 +274,10 @@ public final class BoundaryLog implements AutoCloseable {
 
     private void commit(List<Entry> group) throws IOException {
         putInPlace();
+        Optional<LinesLostException> lost = lostSegments;
+        if (lost.isPresent()) {
+            throw lost.get();
+        }
         rotateIfDue();
         String time = Line.time(Instant.now());
         String inGroup = Line.describeGroup(head.seq() + 1);

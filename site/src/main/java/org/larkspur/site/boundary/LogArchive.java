@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.UUID;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.PrivateFolder;
 
 /**
  * One archive of the log. It is made once, with a marker of which the site keeps a copy among its marks. A folder without
@@ -51,6 +52,7 @@ final class LogArchive {
             Durable.write(markerCopy, Files.readAllBytes(marker));
         }
         requirePresent();
+        PrivateFolder.forOwnerAndGroup(folder.path());
     }
 
     void requirePresent() throws IOException {

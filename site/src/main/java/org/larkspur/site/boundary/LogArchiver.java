@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves old segments of the log, compressed, to every archive. A segment leaves the log only after it has been read
- * back from all of them. No progress is recorded, so whatever a crash interrupts is simply done again.
+ * back from all of them. It relies on no record of its progress, so whatever a crash interrupts is simply done again.
  */
 public final class LogArchiver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogArchiver.class);
@@ -29,6 +29,7 @@ public final class LogArchiver implements AutoCloseable {
     private final Path log;
     private final Reconciliation reconciliation;
     private final List<LogArchive> archives;
+    private final KeptSegments kept;
     private final LongSupplier nanos;
 
     private volatile Scheduler.Repetition repetition = () -> {};
@@ -46,6 +47,7 @@ public final class LogArchiver implements AutoCloseable {
         this.reconciliation = new Reconciliation(new LogFolder(folder), new LogFolder(secondCopy));
         this.archives =
                 archives.stream().map(path -> new LogArchive(path, markFolder)).toList();
+        this.kept = new KeptSegments(folder, secondCopy, archives, markFolder);
         this.nanos = nanos;
     }
 
@@ -110,7 +112,8 @@ public final class LogArchiver implements AutoCloseable {
     }
 
     private void archive(long firstSeq) throws IOException {
-        byte[] segment = LogFolder.join(reconciliation.repair(firstSeq));
+        List<Line> lines = reconciliation.repair(firstSeq);
+        byte[] segment = LogFolder.join(lines);
         if (segment.length == 0) {
             return;
         }
@@ -122,6 +125,7 @@ public final class LogArchiver implements AutoCloseable {
             archive.requirePresent();
         }
         if (!closed) {
+            kept.archived(firstSeq, lines.size());
             reconciliation.remove(firstSeq, segment);
         }
     }

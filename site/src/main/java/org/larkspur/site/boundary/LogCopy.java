@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.FileStamp;
+import org.larkspur.protocol.disk.PrivateFolder;
 
 /** The growing end of one copy. What is written counts only once it is committed; until then it can be retracted. */
 final class LogCopy implements AutoCloseable {
@@ -49,7 +50,7 @@ final class LogCopy implements AutoCloseable {
     }
 
     private void open(long firstSeq, boolean rotating) throws IOException {
-        Durable.createFolder(folder.path());
+        PrivateFolder.forOwnerAndGroup(folder.path());
         Path path = folder.file(firstSeq);
         if (Files.notExists(path)) {
             Files.createFile(path);

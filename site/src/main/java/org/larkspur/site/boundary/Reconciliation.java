@@ -18,13 +18,14 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.protocol.disk.PrivateFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes the two copies whole and equal. A line that either copy still holds is kept, even if its release was never sent:
  * the log may say too much, but never too little. Whatever does not fit the chain is set aside, and never deleted.
- * Segments that neither copy has are taken to be archived, and only an audit can tell whether they are.
+ * Segments that neither copy has are left to {@link KeptSegments}.
  */
 final class Reconciliation {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
@@ -62,8 +63,7 @@ final class Reconciliation {
      * @throws LinesLostException if a line in the middle of a segment is lost from both copies
      */
     LogHead run(long synced) throws IOException {
-        Durable.createFolder(first.path());
-        Durable.createFolder(second.path());
+        createFolders();
         LogHead head = LogHead.START;
         long syncedInSegment = synced;
         for (long firstSeq : newestFirst()) {
@@ -76,6 +76,11 @@ final class Reconciliation {
             syncedInSegment = Long.MAX_VALUE;
         }
         return head;
+    }
+
+    void createFolders() throws IOException {
+        PrivateFolder.forOwnerAndGroup(first.path());
+        PrivateFolder.forOwnerAndGroup(second.path());
     }
 
     /** The first line of each segment that either copy has. */
@@ -139,7 +144,7 @@ final class Reconciliation {
         byte[] whole = LogFolder.join(lines);
         synchronized (SEGMENTS) {
             for (LogFolder copy : List.of(first, second)) {
-                Durable.createFolder(copy.path());
+                PrivateFolder.forOwnerAndGroup(copy.path());
                 byte[] found = contentOf(copy.file(firstSeq));
                 if (!LogFolder.startsWith(found, whole)) {
                     if (followsOne && !RecordedLoss.beginsSeries(firstSeq)) {

@@ -44,6 +44,11 @@ public final class RecordedLoss {
         return seq % SERIES == 1;
     }
 
+    /** The first number of this line's series. */
+    static long seriesOf(long seq) {
+        return seq / SERIES * SERIES + 1;
+    }
+
     /**
      * @param missing a line that a coordinator has seen
      * @return the number of the line that was written
@@ -58,6 +63,12 @@ public final class RecordedLoss {
         } catch (LinesLostException expected) {
             // That is what the operator has come to record.
         }
+        return writeKnown(missing, reason);
+    }
+
+    /** As {@link #write}, for a caller that has found the loss itself. */
+    public long writeKnown(Optional<LogHead> missing, String reason) throws IOException {
+        reconciliation.createFolders();
         LogHead last = reconciliation.lastSoundLine();
         long furthest = Stream.of(Stream.of(last), missing.stream(), reconciliation.seals().stream())
                 .flatMap(lines -> lines)

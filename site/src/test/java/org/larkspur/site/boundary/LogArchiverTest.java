@@ -1,12 +1,14 @@
 package org.larkspur.site.boundary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -134,6 +136,111 @@ class LogArchiverTest {
         Files.delete(new LogFolder(second).file(1));
         open().close();
         assertThat(audit(first, archive).problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "1, true"})
+    void aSegmentThatGoesFromBothCopiesOrLosesItsEndLetsNothingLeaveUntilItIsBack(int which, boolean onlyItsEnd)
+            throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        long segment = List.copyOf(new LogFolder(first).firstSeqs()).get(which);
+        byte[] content = Files.readAllBytes(new LogFolder(first).file(segment));
+        lose(segment);
+        if (onlyItsEnd) {
+            Files.write(new LogFolder(first).file(segment), Arrays.copyOf(content, 700));
+        }
+
+        try (BoundaryLog log = open()) {
+            log.check(kept());
+            assertThat(log.lostSegments().orElseThrow()).hasMessageContaining("were not archived");
+            assertThatThrownBy(() -> Logs.append(log, 1)).hasMessageContaining("were not archived");
+
+            Files.write(new LogFolder(second).file(segment), content);
+            log.check(kept());
+            Logs.append(log, 1);
+        }
+    }
+
+    @Test
+    void archivedSegmentsAreNotMissedWithoutTheArchivesButTheNextOneIs() throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        archive();
+        Files.write(new LogFolder(first).file(1), Arrays.copyOf(oldest, 700));
+        assertThat(kept().loss()).isEmpty();
+
+        lose(new LogFolder(second).firstSeqs().first());
+
+        assertThat(kept(archive).loss()).isPresent();
+    }
+
+    @Test
+    void archivingLaterSegmentsDoesNotHideALoss() throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        lose(1);
+        archiveAfterALoss();
+        assertThat(kept(archive).loss()).isPresent();
+
+        Files.write(new LogFolder(archive).file(1), oldest);
+        assertThat(kept(archive).loss()).isEmpty();
+    }
+
+    @Test
+    void segmentsThatWereMovedByHandNeedBeShownOnlyOnce() throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        Files.write(new LogFolder(elsewhere).compressedFile(1), LogFolder.compress(oldest));
+        lose(1);
+
+        assertThat(kept().loss()).isPresent();
+        assertThat(kept(elsewhere).loss()).isEmpty();
+        assertThat(kept().loss()).isEmpty();
+    }
+
+    @Test
+    void theLogOfAnEarlierReleaseCountsFromWhatItStillHas() throws IOException {
+        lose(1);
+        assertThat(kept().loss()).isEmpty();
+
+        lose(new LogFolder(first).firstSeqs().first());
+        assertThat(kept().loss()).isPresent();
+    }
+
+    @Test
+    void aRecordedLossCoversTheSegmentsBeforeItAndNoLaterOnes() throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        lose(1);
+        new RecordedLoss(Logs.SITE, first, second).writeKnown(Optional.empty(), "a fire");
+        try (BoundaryLog log = open()) {
+            Logs.append(log, 30);
+        }
+        assertThat(kept().loss()).isEmpty();
+        archiveAfterALoss();
+        assertThat(kept().loss()).isEmpty();
+
+        lose(new LogFolder(first).firstSeqs().first());
+        assertThat(kept().loss()).isPresent();
+    }
+
+    @Test
+    void anArchiveIsForItsOwnerAndItsGroup() throws IOException {
+        Files.setPosixFilePermissions(archive, PosixFilePermissions.fromString("rwxr-xr-x"));
+        archive();
+        assertThat(Files.getPosixFilePermissions(archive)).isEqualTo(PosixFilePermissions.fromString("rwxr-x---"));
+    }
+
+    private void archiveAfterALoss() throws IOException {
+        for (Path made : List.of(archive, secondArchive)) {
+            new LogArchive(made, marks).establish(true);
+        }
+        assertThat(archive().failing()).isFalse();
+    }
+
+    private KeptSegments kept(Path... archives) {
+        return new KeptSegments(first, second, List.of(archives), marks);
+    }
+
+    private void lose(long segment) throws IOException {
+        Files.delete(new LogFolder(first).file(segment));
+        Files.delete(new LogFolder(second).file(segment));
     }
 
     /** Either the archive's folder is gone with its disk, or it was the mount point itself. */

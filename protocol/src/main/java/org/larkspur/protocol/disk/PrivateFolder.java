@@ -1,0 +1,49 @@
+package org.larkspur.protocol.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Keeps other users out of a node's folder, and so away from all that is in it, whichever library or release wrote that and
+ * under whatever umask. It makes the folder if need be, and only ever takes permissions away.
+ */
+public final class PrivateFolder {
+    private static final String MODE = "unix:mode";
+    private static final int PERMISSIONS = 07777;
+    private static final int STICKY = 01000;
+    private static final int GROUP = 070;
+    private static final int OTHERS = 07;
+
+    private PrivateFolder() {}
+
+    public static Path forOwner(Path folder) throws IOException {
+        return without(GROUP | OTHERS, folder);
+    }
+
+    /** For a boundary log and its archives, which hold no data, and which an auditor may read as a member of their group. */
+    public static Path forOwnerAndGroup(Path folder) throws IOException {
+        return without(OTHERS, folder);
+    }
+
+    private static Path without(int denied, Path folder) throws IOException {
+        int mode = (int) Files.getAttribute(Durable.createFolder(folder), MODE) & PERMISSIONS;
+        if ((mode & STICKY) != 0 && (mode & OTHERS) != 0) {
+            throw new IOException(folder + " is for all users to share. Name a folder of the node's own");
+        }
+        if ((mode & denied) != 0) {
+            try {
+                Files.setAttribute(folder, MODE, mode & ~denied);
+            } catch (IOException e) {
+                // An owner who lets the node in through a group has chosen that group.
+                if ((mode & OTHERS) != 0) {
+                    throw new IOException(
+                            "every user can enter %s, and the node cannot change that. Give it to the node's user, or run chmod o-rwx on it"
+                                    .formatted(folder),
+                            e);
+                }
+            }
+        }
+        return folder;
+    }
+}

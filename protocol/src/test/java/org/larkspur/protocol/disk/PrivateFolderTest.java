@@ -1,0 +1,46 @@
+package org.larkspur.protocol.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PrivateFolderTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aLinkIsFollowedToTheFolderThatHoldsTheFiles() throws IOException {
+        Path disk = withMode("disk", 0755);
+
+        PrivateFolder.forOwner(Files.createSymbolicLink(folder.resolve("state"), disk));
+
+        assertThat(modeOf(disk)).isEqualTo(0700);
+    }
+
+    @Test
+    void nothingIsGrantedThatTheOperatorWithheld() throws IOException {
+        assertThat(modeOf(PrivateFolder.forOwnerAndGroup(withMode("log", 0500))))
+                .isEqualTo(0500);
+    }
+
+    @Test
+    void aFolderThatAllUsersShareIsRefusedAndLeftAsItIs() throws IOException {
+        Path shared = withMode("tmp", 01777);
+
+        assertThatThrownBy(() -> PrivateFolder.forOwner(shared)).hasMessageContaining("a folder of the node's own");
+        assertThat(modeOf(shared)).isEqualTo(01777);
+    }
+
+    private Path withMode(String name, int mode) throws IOException {
+        return Files.setAttribute(Files.createDirectory(folder.resolve(name)), "unix:mode", mode);
+    }
+
+    private static int modeOf(Path folder) throws IOException {
+        return (int) Files.getAttribute(folder, "unix:mode") & 07777;
+    }
+}

@@ -1,0 +1,175 @@
+package org.larkspur.site.boundary;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.larkspur.protocol.disk.JsonFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells old segments that are lost from those that were archived. A mark names the first line that has not been seen in an
+ * archive, and the log must go on from there without a gap. The mark never licenses a deletion, so a wrong one loses nothing.
+ */
+public final class KeptSegments {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptSegments.class);
+    private static final int TAIL_BYTES = 1 << 16;
+
+    private record Mark(long firstLine) {}
+
+    private final List<LogFolder> copies;
+    private final List<LogFolder> archives;
+    private final Path mark;
+    /** For each segment that was seen to join another, that other. */
+    private final Map<Long, Long> joins = new ConcurrentHashMap<>();
+
+    public KeptSegments(Path folder, Path secondCopy, List<Path> archives, Path markFolder) {
+        this.copies = List.of(new LogFolder(folder), new LogFolder(secondCopy));
+        this.archives = archives.stream().map(LogFolder::new).toList();
+        this.mark = markFolder.resolve("log-kept-from.json");
+    }
+
+    /**
+     * The first gap, if there is one. It touches an archive only for a segment that the archiver did not put there.
+     *
+     * @throws IOException if a copy cannot be read, which proves nothing
+     */
+    public Optional<LinesLostException> loss() throws IOException {
+        TreeSet<Long> present = present();
+        if (present.isEmpty()) {
+            return Optional.empty();
+        }
+        long marked = readMark(present);
+        // The audit already reports whatever is missing before a recorded loss.
+        long next = Math.max(marked, RecordedLoss.seriesOf(present.last()));
+        boolean allHaveLeft = true;
+        while (next < present.last()) {
+            Long segment = present.floor(next);
+            long end = segment == null ? 0 : endInLog(segment, present);
+            if (end > next) {
+                allHaveLeft = false;
+            } else {
+                end = endElsewhere(next);
+                if (end <= next) {
+                    return Optional.of(lossOf(next, present.higher(next) - 1));
+                }
+                if (allHaveLeft) {
+                    JsonFile.write(mark, new Mark(end));
+                }
+            }
+            next = end;
+        }
+        return Optional.empty();
+    }
+
+    /** To be called once every archive has these lines, and before the log lets go of them. */
+    void archived(long firstSeq, long lines) throws IOException {
+        TreeSet<Long> present = present();
+        long marked = Math.max(readMark(present), RecordedLoss.seriesOf(firstSeq));
+        if (firstSeq <= marked && marked < firstSeq + lines) {
+            JsonFile.write(mark, new Mark(firstSeq + lines));
+        }
+    }
+
+    private LinesLostException lossOf(long first, long last) {
+        return new LinesLostException(
+                ("lines %d to %d of the boundary log are in neither %s nor %s, and were not archived."
+                                + " If they were moved by hand, list their folder under boundary_log_archives")
+                        .formatted(
+                                first,
+                                last,
+                                copies.getFirst().path(),
+                                copies.getLast().path()));
+    }
+
+    private TreeSet<Long> present() throws IOException {
+        TreeSet<Long> present = new TreeSet<>();
+        for (LogFolder copy : copies) {
+            try {
+                present.addAll(copy.firstSeqs());
+            } catch (NoSuchFileException _) {
+                // The log makes it again before its next line.
+            }
+        }
+        return present;
+    }
+
+    /** An earlier release kept no mark, and let segments be moved anywhere. Its log counts from its last gap. */
+    private long readMark(TreeSet<Long> present) throws IOException {
+        if (!Files.notExists(mark)) {
+            byte[] content = Files.readAllBytes(mark);
+            try {
+                return JsonFile.parse(content, Mark.class).firstLine();
+            } catch (IOException e) {
+                LOG.warn("{} is damaged, and is written anew", mark);
+            }
+        }
+        long first = present.isEmpty() ? 1 : present.last();
+        while (present.lower(first) != null && endInLog(present.lower(first), present) == first) {
+            first = present.lower(first);
+        }
+        JsonFile.write(mark, new Mark(first));
+        return first;
+    }
+
+    /** The number after a segment's last line, in the copy that has more of it. */
+    private long endInLog(long firstSeq, TreeSet<Long> present) throws IOException {
+        long end = joins.getOrDefault(firstSeq, 0L);
+        if (!present.contains(end)) {
+            end = 0;
+            for (LogFolder copy : copies) {
+                end = Math.max(end, endOf(copy.file(firstSeq)));
+            }
+            if (end > firstSeq && present.contains(end)) {
+                joins.put(firstSeq, end);
+            }
+        }
+        return end;
+    }
+
+    /** An audit also reads a segment that was compressed where it lay. */
+    private long endElsewhere(long firstSeq) {
+        long end = 0;
+        for (LogFolder place : Stream.concat(copies.stream(), archives.stream()).toList()) {
+            for (Path file : List.of(place.file(firstSeq), place.compressedFile(firstSeq))) {
+                try {
+                    end = Math.max(end, endOf(LogFolder.read(file)));
+                } catch (IOException e) {
+                    LOG.debug("{} does not have the segment", file, e);
+                }
+            }
+        }
+        return end;
+    }
+
+    private static long endOf(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            return 0;
+        }
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "r")) {
+            byte[] tail = new byte[(int) Math.min(open.length(), TAIL_BYTES)];
+            open.seek(open.length() - tail.length);
+            open.readFully(tail);
+            long end = endOf(tail);
+            return end > 0 ? end : endOf(LogFolder.read(file));
+        }
+    }
+
+    private static long endOf(byte[] content) {
+        for (byte[] piece : LogFolder.split(content).reversed()) {
+            Optional<Line> line = Line.read(piece);
+            if (line.isPresent()) {
+                return line.get().head().seq() + 1;
+            }
+        }
+        return 0;
+    }
+}
