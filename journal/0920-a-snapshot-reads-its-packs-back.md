@@ -12,4 +12,4 @@ An image is read back in the same way before it gets its name. Recovery logs are
 
 **Tests.** `LoneCoordinatorTest.aSnapshotWritesAgainWhatItsPackHasLost`, `UncachedFileTest`. Two tests in `CatchUpTest` now damage their pack after a snapshot, which would otherwise mend it.
 
-**Cost.** Each result is read once from the disk, and entries wait meanwhile, as they do for the sync.
+**Cost.** Each result is read once from the disk, and entries wait meanwhile, as they do for the sync. To keep that short, 512 MiB of log now also bring on a snapshot.

@@ -34,6 +34,9 @@ final class LedgerMachine extends BaseStateMachine {
     /** A snapshot writes out every job's row, so the more jobs there are the more it must free. */
     private static final long BYTES_TO_RECLAIM_PER_JOB = 4 << 10;
 
+    /** Entries wait while a snapshot reads its pack back, and a leader that applies none for 30 s gives way. */
+    private static final long MOST_BYTES_TO_READ_BACK = 512 << 20;
+
     private final Retention retention;
     private final RecoveryGuard recoveryGuard;
     private final boolean alone;
@@ -180,7 +183,8 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     synchronized boolean wantsSnapshot() {
-        return isSnapshotNeeded() || (hasMuchToReclaim() && !isSnapshotHeld());
+        return isSnapshotNeeded()
+                || ((hasMuchToReclaim() || bytesSinceSnapshot >= MOST_BYTES_TO_READ_BACK) && !isSnapshotHeld());
     }
 
     private boolean isSnapshotNeeded() {

@@ -3,6 +3,7 @@ package org.larkspur.protocol.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 
 /**
  * Keeps other users out of a node's folder, and so away from all that is in it, whichever library or release wrote that and
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 public final class PrivateFolder {
     private static final String MODE = "unix:mode";
     private static final int PERMISSIONS = 07777;
-    private static final int STICKY = 01000;
     private static final int GROUP = 070;
     private static final int OTHERS = 07;
 
@@ -26,9 +26,15 @@ public final class PrivateFolder {
         return without(OTHERS, folder);
     }
 
+    /** A node that runs as root could close these, and would break the machine. A new tmpfs has their mode, and may be closed. */
+    static boolean isForAllUsers(Path folder) throws IOException {
+        return Set.of("/", "/tmp", "/var/tmp", "/dev/shm")
+                .contains(folder.toRealPath().toString());
+    }
+
     private static Path without(int denied, Path folder) throws IOException {
         int mode = (int) Files.getAttribute(Durable.createFolder(folder), MODE) & PERMISSIONS;
-        if ((mode & STICKY) != 0 && (mode & OTHERS) != 0) {
+        if (isForAllUsers(folder)) {
             throw new IOException(folder + " is for all users to share. Name a folder of the node's own");
         }
         if ((mode & denied) != 0) {

@@ -1,7 +1,6 @@
 package org.larkspur.protocol.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,11 +28,9 @@ class PrivateFolderTest {
     }
 
     @Test
-    void aFolderThatAllUsersShareIsRefusedAndLeftAsItIs() throws IOException {
-        Path shared = withMode("tmp", 01777);
-
-        assertThatThrownBy(() -> PrivateFolder.forOwner(shared)).hasMessageContaining("a folder of the node's own");
-        assertThat(modeOf(shared)).isEqualTo(01777);
+    void aNewTmpfsIsClosedButNeverAFolderOfTheSystem() throws IOException {
+        assertThat(modeOf(PrivateFolder.forOwner(withMode("mounted", 01777)))).isEqualTo(01700);
+        assertThat(PrivateFolder.isForAllUsers(Path.of("/dev/.."))).isTrue();
     }
 
     private Path withMode(String name, int mode) throws IOException {
