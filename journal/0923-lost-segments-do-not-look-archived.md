@@ -8,6 +8,6 @@
 At the start, and every 10 s, the site checks that its segments go on from there without a gap. It looks for a missing one in the listed archives, which allows moves by hand.
 If it is not there either, the site does not start, or lets nothing leave, until the segment is back or `record-loss` has been run. A log without a mark counts from its last gap, since an earlier release let segments be moved anywhere.
 
-**Tests.** `SiteMainTest.aSiteWhoseOldSegmentsHaveVanishedWaitsUntilTheLossIsRecorded`, and in `LogArchiverTest` `aSegmentThatGoesFromBothCopiesOrLosesItsEndLetsNothingLeaveUntilItIsBack` and the five after it.
+**Tests.** `SiteMainTest.aSiteWhoseOldSegmentsHaveVanishedWaitsUntilTheLossIsRecorded`, and in `LogArchiverTest` `aSegmentThatGoesFromBothCopiesOrLosesItsEndLetsNothingLeaveUntilItIsBack` and the six after it.
 
 **Cost.** One more file in `mark_dir`. A move by hand to a folder that the site does not know cannot be told from a loss, and so stops the site until that folder is listed.

@@ -1,5 +1,6 @@
 package org.larkspur.site.boundary;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -135,16 +136,22 @@ public final class KeptSegments {
         return end;
     }
 
-    /** An audit also reads a segment that was compressed where it lay. */
-    private long endElsewhere(long firstSeq) {
+    /**
+     * The end of the segment that has this line, wherever an audit would find it. A backup may have brought back the segment's
+     * beginning, so the line need not be its first.
+     */
+    private long endElsewhere(long seq) {
         long end = 0;
         for (LogFolder place : Stream.concat(copies.stream(), archives.stream()).toList()) {
-            for (Path file : List.of(place.file(firstSeq), place.compressedFile(firstSeq))) {
-                try {
-                    end = Math.max(end, endOf(LogFolder.read(file)));
-                } catch (IOException e) {
-                    LOG.debug("{} does not have the segment", file, e);
+            try {
+                Optional<Path> segment = place.files().stream()
+                        .filter(file -> file.compareTo(place.compressedFile(seq)) <= 0)
+                        .max(Comparator.naturalOrder());
+                if (segment.isPresent()) {
+                    end = Math.max(end, endOf(LogFolder.read(segment.get())));
                 }
+            } catch (IOException e) {
+                LOG.debug("{} cannot be read", place.path(), e);
             }
         }
         return end;

@@ -174,6 +174,18 @@ class LogArchiverTest {
     }
 
     @Test
+    void aBackupOfTheMarkAndOfHalfASegmentIsNoLoss() throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        Path mark = marks.resolve("log-kept-from.json");
+        byte[] before = Files.readAllBytes(mark);
+        archive();
+        Files.write(mark, before);
+        Files.write(new LogFolder(first).file(1), Arrays.copyOf(oldest, 700));
+
+        assertThat(kept(archive).loss()).isEmpty();
+    }
+
+    @Test
     void archivingLaterSegmentsDoesNotHideALoss() throws IOException {
         assertThat(kept().loss()).isEmpty();
         lose(1);
