@@ -29,9 +29,10 @@ def test_a_worker_is_a_process_of_its_own_that_scans(spark):
 
 
 def test_other_users_cannot_read_a_workers_blocks_or_sparks_files(spark):
-    states = {node: Path(spark.cluster.nodes[node]["dir"]) for node in (SITE, MASTER, *WORKERS)}
+    states = [Path(spark.cluster.nodes[worker]["dir"]) for worker in WORKERS]
+    scratches = [spark.cluster.folder / "nodes" / node / "scratch" for node in (SITE, MASTER, *WORKERS)]
 
-    for folder in [*(states[worker] for worker in WORKERS), *(state.parent / "scratch" for state in states.values())]:
+    for folder in states + scratches:
         assert not folder.stat().st_mode & 0o077, folder
 
 
