@@ -1,13 +1,14 @@
 package org.larkspur.site.boundary;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +45,7 @@ public final class KeptSegments {
      * @throws IOException if a copy cannot be read, which proves nothing
      */
     public Optional<LinesLostException> loss() throws IOException {
-        TreeSet<Long> present = present();
+        NavigableSet<Long> present = present();
         if (present.isEmpty()) {
             return Optional.empty();
         }
@@ -73,7 +74,7 @@ public final class KeptSegments {
 
     /** To be called once every archive has these lines, and before the log lets go of them. */
     void archived(long firstSeq, long lines) throws IOException {
-        TreeSet<Long> present = present();
+        NavigableSet<Long> present = present();
         long marked = Math.max(readMark(present), RecordedLoss.seriesOf(firstSeq));
         if (firstSeq <= marked && marked < firstSeq + lines) {
             JsonFile.write(mark, new Mark(firstSeq + lines));
@@ -91,8 +92,8 @@ public final class KeptSegments {
                                 copies.getLast().path()));
     }
 
-    private TreeSet<Long> present() throws IOException {
-        TreeSet<Long> present = new TreeSet<>();
+    private NavigableSet<Long> present() throws IOException {
+        NavigableSet<Long> present = new TreeSet<>();
         for (LogFolder copy : copies) {
             try {
                 present.addAll(copy.firstSeqs());
@@ -104,7 +105,7 @@ public final class KeptSegments {
     }
 
     /** An earlier release kept no mark, and let segments be moved anywhere. Its log counts from its last gap. */
-    private long readMark(TreeSet<Long> present) throws IOException {
+    private long readMark(NavigableSet<Long> present) throws IOException {
         if (!Files.notExists(mark)) {
             byte[] content = Files.readAllBytes(mark);
             try {
@@ -122,7 +123,7 @@ public final class KeptSegments {
     }
 
     /** The number after a segment's last line, in the copy that has more of it. */
-    private long endInLog(long firstSeq, TreeSet<Long> present) throws IOException {
+    private long endInLog(long firstSeq, NavigableSet<Long> present) throws IOException {
         long end = joins.getOrDefault(firstSeq, 0L);
         if (!present.contains(end)) {
             end = 0;
