@@ -11,4 +11,5 @@ only names a folder to the site, so neither needs these. Keys and secrets were p
 **Tests.** `PrivateFolderTest`, `SiteMainTest.closesTheFoldersThatAnEarlierReleaseLeftOpenButLeavesTheLogToItsGroup`, `LogArchiverTest.anArchiveIsForItsOwnerAndItsGroup`,
 and `test_other_users_cannot_read_...` in `privacy/test_files.py` and `workers/test_workers.py`.
 
-**Cost.** An auditor who read the log merely as any user must join its group. A node refuses a folder that it cannot close to other users, and one such as `/tmp`.
+**Cost.** An auditor who read the log merely as any user must join its group. A node refuses a folder for data that it cannot close to other users, and one such as `/tmp`.
+A log's folder that cannot be closed is used as it is, since a refusal would stop a site or its archiving to protect no data.

@@ -14,6 +14,7 @@ Even a false alarm would lose nothing: two others have just answered, the mark k
 indexes, and the entries that told them apart are gone. Two wrong ledgers and a right one look exactly like two right ones and a wrong one, so no rule picks the right
 side in both. We follow the majority, which is right after a single fault. Joining the two states would bring back submissions that were never accepted, under request ids
 that have since been used again. With all three wrong there is nothing to compare. An odd leader may also answer from its wrong state for the second or two before it is found out.
+If it led under the earlier release, it may have completed a job that only it knew of. That result, too, is then only in `damaged-N`.
 
 **Tests.** `StateComparisonTest`. Its `aResultThatOnlyOneLedgerStillHasIsKept` is expected to fail.
 

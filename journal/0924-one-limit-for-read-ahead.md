@@ -4,7 +4,7 @@
 
 **Cause.** Each `DirectReader` had buffers of its own, limited in number and not in bytes.
 
-**Fix.** All tables of a process share one `ReadAhead` of 52 MiB. Wide tables read fewer blocks ahead. Blocks that no scan has come for give way, and a block without room is read when it is needed.
+**Fix.** All tables of a process share one `ReadAhead` of 52 MiB. That is a fixed part of the gigabyte that `PageCachePolicy` sets aside for what lies outside the heap. Wide tables read fewer blocks ahead. Blocks that no scan has come for give way, and a block without room is read when it is needed.
 
 **Test.** `DirectReaderTest.manyTablesShareOneLimitAndThoseAtRestGiveWay`.
 

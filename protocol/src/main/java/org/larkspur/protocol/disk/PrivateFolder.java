@@ -21,9 +21,17 @@ public final class PrivateFolder {
         return without(GROUP | OTHERS, folder);
     }
 
-    /** For a boundary log and its archives, which hold no data, and which an auditor may read as a member of their group. */
+    /**
+     * For a boundary log and its archives, which an auditor may read as a member of their group. They hold no data, so a folder
+     * that cannot be closed, as on many a network share, is used as it is.
+     */
     public static Path forOwnerAndGroup(Path folder) throws IOException {
-        return without(OTHERS, folder);
+        Durable.createFolder(folder);
+        try {
+            return without(OTHERS, folder);
+        } catch (IOException _) {
+            return folder;
+        }
     }
 
     /** A node that runs as root could close these, and would break the machine. A new tmpfs has their mode, and may be closed. */

@@ -1,11 +1,14 @@
 package org.larkspur.protocol.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class PrivateFolderTest {
@@ -31,6 +34,16 @@ class PrivateFolderTest {
     void aNewTmpfsIsClosedButNeverAFolderOfTheSystem() throws IOException {
         assertThat(modeOf(PrivateFolder.forOwner(withMode("mounted", 01777)))).isEqualTo(01700);
         assertThat(PrivateFolder.isForAllUsers(Path.of("/dev/.."))).isTrue();
+    }
+
+    /** Not even root may change the mode of this one. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFolderThatCannotBeClosedWillDoForALogButNotForData() throws IOException {
+        Path open = Path.of("/proc/self");
+
+        assertThat(PrivateFolder.forOwnerAndGroup(open)).isEqualTo(open);
+        assertThatThrownBy(() -> PrivateFolder.forOwner(open)).hasMessageContaining("every user can enter");
     }
 
     private Path withMode(String name, int mode) throws IOException {

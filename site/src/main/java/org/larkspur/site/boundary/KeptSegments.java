@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class KeptSegments {
     private static final Logger LOG = LoggerFactory.getLogger(KeptSegments.class);
     private static final int TAIL_BYTES = 1 << 16;
+    /** The site's check and its archiver both move the mark. */
+    private static final Object MARKS = new Object();
 
     private record Mark(long firstLine) {}
 
@@ -64,7 +66,7 @@ public final class KeptSegments {
                     return Optional.of(lossOf(next, present.higher(next) - 1));
                 }
                 if (allHaveLeft) {
-                    JsonFile.write(mark, new Mark(end));
+                    moveMark(end);
                 }
             }
             next = end;
@@ -77,7 +79,7 @@ public final class KeptSegments {
         NavigableSet<Long> present = present();
         long marked = Math.max(readMark(present), RecordedLoss.seriesOf(firstSeq));
         if (firstSeq <= marked && marked < firstSeq + lines) {
-            JsonFile.write(mark, new Mark(firstSeq + lines));
+            moveMark(firstSeq + lines);
         }
     }
 
@@ -106,20 +108,41 @@ public final class KeptSegments {
 
     /** An earlier release kept no mark, and let segments be moved anywhere. Its log counts from its last gap. */
     private long readMark(NavigableSet<Long> present) throws IOException {
-        if (!Files.notExists(mark)) {
-            byte[] content = Files.readAllBytes(mark);
-            try {
-                return JsonFile.parse(content, Mark.class).firstLine();
-            } catch (IOException e) {
-                LOG.warn("{} is damaged, and is written anew", mark);
-            }
+        Optional<Long> stored = storedMark();
+        if (stored.isPresent()) {
+            return stored.get();
         }
         long first = present.isEmpty() ? 1 : present.last();
         while (present.lower(first) != null && endInLog(present.lower(first), present) == first) {
             first = present.lower(first);
         }
-        JsonFile.write(mark, new Mark(first));
+        moveMark(first);
         return first;
+    }
+
+    private Optional<Long> storedMark() throws IOException {
+        if (!Files.notExists(mark)) {
+            byte[] content = Files.readAllBytes(mark);
+            try {
+                return Optional.of(JsonFile.parse(content, Mark.class).firstLine());
+            } catch (IOException e) {
+                LOG.warn("{} is damaged, and is written anew", mark);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A full disk must not stop the archiver that would free it. A later check finds the lines in the archive, and catches up. */
+    private void moveMark(long firstLine) {
+        synchronized (MARKS) {
+            try {
+                if (storedMark().orElse(0L) < firstLine) {
+                    JsonFile.write(mark, new Mark(firstLine));
+                }
+            } catch (IOException e) {
+                LOG.warn("{} cannot be written for now: {}", mark, e.toString());
+            }
+        }
     }
 
     /** The number after a segment's last line, in the copy that has more of it. */

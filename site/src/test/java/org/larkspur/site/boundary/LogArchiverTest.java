@@ -186,6 +186,20 @@ class LogArchiverTest {
     }
 
     @Test
+    void aMarkThatCannotBeWrittenStopsNeitherTheArchiverNorTheSite() throws IOException {
+        assertThat(kept().loss()).isEmpty();
+        Path inTheWay = Files.createDirectory(marks.resolve(".log-kept-from.json.draft"));
+
+        assertThat(archive().failing()).isFalse();
+        assertThat(new LogFolder(first).file(1)).doesNotExist();
+        assertThat(kept(archive).loss()).isEmpty();
+
+        Files.delete(inTheWay);
+        assertThat(kept(archive).loss()).isEmpty();
+        assertThat(kept().loss()).isEmpty();
+    }
+
+    @Test
     void archivingLaterSegmentsDoesNotHideALoss() throws IOException {
         assertThat(kept().loss()).isEmpty();
         lose(1);
