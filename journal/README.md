@@ -352,6 +352,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0604](0604-approving-text-and-dates.md) | Approving scripts on text and dates |
 | [0606](0606-a-policy-binds-work-under-way.md) | A policy binds work that is under way |
 | [0607](0607-strangers-at-a-port.md) | S7: strangers could use up a port |
+| [0608](0608-state-is-private.md) | S8: a node's state is private to its user |
 | [0609](0609-skip-holds-without-a-list-of-columns.md) | `skip` holds without a list of columns (S9) |
 | [0610](0610-token-changes-are-kept.md) | `token` keeps every change, and the file's owner (S10) |
 | [0611](0611-a-removed-site-that-served-on.md) | A removed site that served on (S11) |
@@ -393,3 +394,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0871](0871-a-pending-height-of-one.md) | A pending height of one (W10) |
 | [0872](0872-the-run-with-zeros-starts-early.md) | The run with zeros starts early |
 | [0910](0910-a-round-trip-too-large-for-a-site.md) | H2, again: a round trip that was too large for a site was refused whole |
+| [0920](0920-a-snapshot-reads-its-packs-back.md) | A snapshot reads its packs back |
+| [0921](0921-a-lone-coordinator-keeps-spares.md) | L6: a lone coordinator keeps a spare of its log and its image |
+| [0922](0922-coordinators-compare-their-jobs.md) | L1: coordinators compare their jobs |
+| [0923](0923-lost-segments-do-not-look-archived.md) | L9: lost segments no longer look archived |
+| [0924](0924-one-limit-for-read-ahead.md) | H16: one limit for all read-ahead |
