@@ -87,20 +87,20 @@ def _may_fail(record: Record, order: Order) -> bool:
         or (order.code == "CANCELLED" and order.cancelled)
         or (order.code == "TOO_FEW_ROWS" and isinstance(order.work, Probe))
         or (order.code == "NUMERICALLY_UNSTABLE" and isinstance(order.work, Chaotic))
-        or (order.code == "VERSION_UNAVAILABLE" and _lost_an_old_version(record, order))
     )
 
 
-def _lost_an_old_version(record: Record, order: Order) -> bool:
+def _may_have_lost_its_version(record: Record, order: Order) -> bool:
     """A site that loses its disk and its mark gets back only its newest version."""
     for fault in record.faults:
         if fault.disk == "replaced" and fault.node in order.result["versions"] and order.met(fault):
             held = [each for each in record.publications if each.site == fault.node and each.ordered < fault.ordered]
-            if order.result["versions"][fault.node] != held[-1].version:
+            if order.placed < held[-1].served and order.result["versions"][fault.node] == held[-1].version:
                 return True
     return False
 
 
 def _may_start_over(record: Record, order: Order) -> bool:
-    """Only if its leader may have gone."""
-    return any(fault.node.startswith("coordinator") and order.met(fault) for fault in record.faults)
+    """Only if its leader may have gone, or the version that it had pinned."""
+    lost_a_leader = any(fault.node.startswith("coordinator") and order.met(fault) for fault in record.faults)
+    return lost_a_leader or _may_have_lost_its_version(record, order)

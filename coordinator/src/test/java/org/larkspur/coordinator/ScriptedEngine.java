@@ -83,6 +83,10 @@ public final class ScriptedEngine implements Engine {
     public JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException {
         requests.put(attempt.job(), new JobRequest(submission, options));
+        if (submission.args().containsKey("stores") && !recovery.isResumed()) {
+            // So that its pins are in the ledger by the time that it counts as started.
+            recovery.recordBeforePinning();
+        }
         recovery.open(new Sites(), attempt, submission, Set::of);
         started.add(attempt);
         switch (submission.script()) {

@@ -1,6 +1,7 @@
 package org.larkspur.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +33,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -66,6 +69,9 @@ final class InProcessSite implements Cluster {
     /** Completed once a job has been given to a paused worker. */
     final CompletableFuture<Void> stalled = new CompletableFuture<>();
 
+    final AtomicInteger jobs = new AtomicInteger();
+
+    private final Map<Integer, DiskWatch> disks = new ConcurrentHashMap<>();
     private final Path root;
     private final AtomicLong nanos = new AtomicLong();
     private final Map<String, ShardScanner> scanners = new ConcurrentHashMap<>();
@@ -110,8 +116,36 @@ final class InProcessSite implements Cluster {
 
     void start(int worker) throws IOException {
         WorkerIncarnation incarnation = new WorkerIncarnation(name(worker), String.valueOf(executors++), name(worker));
-        scanners.put(name(worker), new ShardScanner(incarnation, root.resolve(name(worker)), 2, MEMORY, endpoint));
+        scanners.put(
+                name(worker),
+                new ShardScanner(incarnation, root.resolve(name(worker)), 2, MEMORY, endpoint, diskOf(worker)));
         pass(Duration.ZERO);
+    }
+
+    DiskWatch diskOf(int worker) {
+        return disks.computeIfAbsent(worker, _ -> new DiskWatch(nanos::get));
+    }
+
+    /** Every write to its copies fails from now on, as on a full disk. */
+    void fillDiskOf(int worker) throws IOException {
+        for (Path copy : copiesAt(worker)) {
+            Files.delete(copy);
+        }
+        Path folder = root.resolve(name(worker)).resolve("tables");
+        Files.delete(folder);
+        Files.createFile(folder);
+    }
+
+    void makeRoomAt(int worker) throws IOException {
+        Files.delete(root.resolve(name(worker)).resolve("tables"));
+    }
+
+    /** As {@link #pass}, where a refill may fail. */
+    void refillOrFail() throws IOException {
+        for (ShardScanner scanner : scanners.values()) {
+            var _ = catchThrowable(scanner::refill);
+            scanner.heartbeat();
+        }
     }
 
     void warmUpForever(int worker) {
@@ -197,6 +231,7 @@ final class InProcessSite implements Cluster {
 
     @Override
     public CompletableFuture<List<byte[]>> run(byte[] batch, List<Location> locations) {
+        jobs.incrementAndGet();
         if (locations.stream()
                 .anyMatch(location -> paused.contains(location.first().worker()))) {
             stalled.complete(null);

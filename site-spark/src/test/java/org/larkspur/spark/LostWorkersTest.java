@@ -109,6 +109,52 @@ class LostWorkersTest {
     }
 
     @Test
+    void aWorkerWhoseDiskDoesNotAnswerIsLeftOutUntilItDoes() throws IOException {
+        try (var _ = site.diskOf(1).begin()) {
+            site.pass(Duration.ofSeconds(14));
+            assertThat(workerGauges().ready()).isEqualTo(3);
+            site.pass(Duration.ofSeconds(4));
+            assertThat(workerGauges().ready()).isEqualTo(2);
+        }
+        site.pass(Duration.ZERO);
+        assertThat(workerGauges().ready()).isEqualTo(3);
+    }
+
+    @Test
+    void workersThatCannotStoreBlocksAreSentNoJobUntilTheyCan() throws IOException {
+        for (int worker = 0; worker < 3; worker++) {
+            site.fillDiskOf(worker);
+        }
+        for (int round = 0; round < 3; round++) {
+            site.refillOrFail();
+        }
+        site.agreed(SUMS);
+        assertThat(site.jobs).hasValue(0);
+
+        site.makeRoomAt(0);
+        site.refillOrFail();
+        site.agreed(SUMS);
+        assertThat(workerGauges().passesAtWorkers()).isOne();
+    }
+
+    @Test
+    void workersThatFailedABatchThreeTimesAreLeftAloneForAMinute() throws IOException {
+        for (int worker = 0; worker < 3; worker++) {
+            site.fillDiskOf(worker);
+        }
+        site.agreed(SUMS);
+        site.agreed(SUMS);
+        assertThat(site.jobs).hasValue(3);
+
+        for (int worker = 0; worker < 3; worker++) {
+            site.makeRoomAt(worker);
+        }
+        site.pass(Duration.ofSeconds(60));
+        site.agreed(SUMS);
+        assertThat(workerGauges().passesAtWorkers()).isOne();
+    }
+
+    @Test
     void aWorkerThatComesBackFetchesOnlyWhatIsDamaged() throws IOException {
         site.kill(0);
         spoilFirstBlockAt(0);

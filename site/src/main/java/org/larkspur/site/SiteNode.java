@@ -47,6 +47,7 @@ public record SiteNode(
     /** Longer than the 120 s for which a job waits for a site. */
     private static final Duration GRACE = Duration.ofMinutes(3);
 
+    private static final Duration STALL = Duration.ofSeconds(30);
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
     /** Checks all of a lender of 480 GB in eight hours, for about a thousandth of a core. */
     private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
@@ -133,10 +134,13 @@ public record SiteNode(
                 GRACE);
     }
 
-    /** Why the boundary log lets nothing leave, if it does not. */
+    /** Why the boundary log or a disk lets nothing leave, if it does not. */
     Optional<String> logFault() {
         if (gateway.logRolledBack()) {
             return Optional.of("boundary log rolled back");
+        }
+        if (log.diskWatch().hasWaited(STALL) || evaluator.diskWatch().hasWaited(STALL)) {
+            return Optional.of("a disk does not answer");
         }
         return log.failing() ? Optional.of("boundary log unwritable") : Optional.empty();
     }

@@ -270,7 +270,8 @@ class GatewayTest {
         Federation old = world.open("old", LOANS);
         world.ask(old, sums(CARRIED.kept(), CARRIED));
         world.hub(SECOND).lead(2);
-        world.until(() -> intermediates() == 0);
+        world.advance(31);
+        assertThat(intermediates()).isZero();
 
         world.cut(SECOND);
         world.restart(site);

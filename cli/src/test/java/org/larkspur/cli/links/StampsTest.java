@@ -30,12 +30,12 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.MomentTable;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.site.memory.Quota;
@@ -208,7 +208,9 @@ class StampsTest {
         world.lender1.publish(LOANS, 1);
         world.restart(world.lender1);
         assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(1);
-        assertThat(world.ask(job, firstColumnOf(LOANS))).containsExactly(Refusal.VERSION_GONE, SUM);
+        assertThatThrownBy(() -> world.ask(job, firstColumnOf(LOANS)))
+                .isInstanceOf(PinnedVersionLost.class)
+                .hasMessageStartingWith("lender-1");
     }
 
     @Test

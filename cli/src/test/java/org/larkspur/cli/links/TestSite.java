@@ -21,9 +21,12 @@ import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -39,6 +42,9 @@ final class TestSite implements AutoCloseable {
     SiteStore store;
     Evaluator evaluator;
     BoundaryLog log;
+
+    /** From its next start. Otherwise a real read might seem to last while the test runs the clock. */
+    boolean timesItsDisk;
 
     private final DatasetName dataset;
     private Gateway gateway;
@@ -71,7 +77,10 @@ final class TestSite implements AutoCloseable {
                 ? SiteStore.open(settings, sourceFolder())
                 : SiteStore.open(settings, Map.of(dataset, rows(0)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
-        evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
+        Path spill = root.resolve("spill");
+        DiskWatch disks = new DiskWatch(timesItsDisk ? scheduler::nanos : () -> 0);
+        evaluator = new Evaluator(
+                1, new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), spill, SpillDisk.of(spill, 1), disks));
         PolicyFile policy = new PolicyFile(policyFile());
         gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), scheduler);
         gateway.dial(dialer, coordinators);

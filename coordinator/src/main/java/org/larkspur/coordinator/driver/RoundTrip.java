@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -9,7 +10,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -18,10 +22,18 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.kept.KeptValueTracker;
+import org.larkspur.protocol.codec.WorkEncoder;
 
 /** The questions that a round holds, each asked once, and the sites' answers. */
 final class RoundTrip {
-    private static final int MOST_REPLAYS = 3;
+    /** The whole recipe needs nothing that a site has kept, not even a checkpoint, but may be too large to send. */
+    private static final int LOSSES_BEFORE_WHOLE_RECIPE = 3;
+
+    /** Of one site, while its link stayed up. */
+    private static final int MOST_LOSSES = 20;
+
+    /** Far beyond any series of restarts. It ends a rebuild that itself makes a site drop its link. */
+    private static final int MOST_REPLAYS = 1000;
 
     private final Map<Lineage, Question> questions = new LinkedHashMap<>();
     private final Map<Lineage, Map<SiteId, Answer>> answers = new HashMap<>();
@@ -36,25 +48,50 @@ final class RoundTrip {
 
     /** @param marked gives each fragment with the values that the sites keep or recall */
     void make(UnaryOperator<Fragment> marked) throws InterruptedException {
-        Set<SiteId> forgetful = new HashSet<>();
-        for (int replays = 0; replays <= MOST_REPLAYS; replays++) {
-            // The last replay needs nothing that a site has kept, not even a checkpoint.
-            boolean staged = replays < MOST_REPLAYS;
-            if (staged) {
-                replayStages(forgetful);
-            } else {
-                questions.values().forEach(question -> forgetful.addAll(question.sites()));
+        Set<SiteId> forgot = exchange(work(_ -> marked));
+        Map<SiteId, Integer> losses = new HashMap<>();
+        forgot.forEach(site -> losses.put(site, 1));
+        for (int replays = 0; !forgot.isEmpty(); replays++) {
+            if (replays == MOST_REPLAYS || Collections.max(losses.values()) > MOST_LOSSES) {
+                throw new LarkspurException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        Collections.min(forgot) + " kept losing the values that it had rebuilt for this job",
+                        "The site may lack room for them. Ask its operator, or give the loop fewer iterations.");
             }
-            // All sites answer again, so that every partial of the step has the same stamp.
-            UnaryOperator<Fragment> usual = replays == 0 ? marked : fragment -> keeping.again(fragment, false);
-            UnaryOperator<Fragment> replay = staged ? keeping::afterStages : fragment -> keeping.again(fragment, true);
-            Set<SiteId> forgot = exchange(work(forgetful, usual, replay));
-            if (forgot.isEmpty()) {
-                return;
+            Map<SiteId, Long> sessions = new HashMap<>();
+            losses.keySet().forEach(site -> sessions.put(site, federation.sessionsOf(site)));
+            forgot = replay(losses);
+            for (SiteId site : forgot) {
+                // A site that has been away meanwhile says nothing about whether it can keep the values.
+                boolean wasAway = sessions.containsKey(site) && sessions.get(site) != federation.sessionsOf(site);
+                losses.merge(site, wasAway ? 0 : 1, Integer::sum);
             }
-            forgetful.addAll(forgot);
         }
-        throw new IllegalStateException("a site cannot run a fragment although it has the whole recipe");
+    }
+
+    /** All sites answer again, so that every partial of the step has the same stamp. */
+    private Set<SiteId> replay(Map<SiteId, Integer> losses) throws InterruptedException {
+        UnaryOperator<Fragment> recalling = fragment -> keeping.again(fragment, false);
+        UnaryOperator<Fragment> whole = fragment -> keeping.again(fragment, true);
+        UnaryOperator<Fragment> staged = keeping::afterStages;
+        Set<SiteId> inStages = new HashSet<>(losses.keySet());
+        inStages.removeIf(site -> losses.get(site) >= LOSSES_BEFORE_WHOLE_RECIPE && canBeSent(site, whole));
+        replayStages(inStages);
+        return exchange(work(site -> {
+            if (inStages.contains(site)) {
+                return staged;
+            }
+            return losses.containsKey(site) ? whole : recalling;
+        }));
+    }
+
+    private boolean canBeSent(SiteId site, UnaryOperator<Fragment> form) {
+        try {
+            var _ = new WorkEncoder().encode(Map.of(site, workOf(fragmentsFor(site), form)));
+            return true;
+        } catch (LarkspurException tooLarge) {
+            return false;
+        }
     }
 
     Partials answersTo(Question question) {
@@ -87,8 +124,7 @@ final class RoundTrip {
     }
 
     /** Sites with the same questions get the same object, which is then encoded once. */
-    private Map<SiteId, Work> work(
-            Set<SiteId> forgetful, UnaryOperator<Fragment> usual, UnaryOperator<Fragment> replay) {
+    private Map<SiteId, Work> work(Function<SiteId, UnaryOperator<Fragment>> forms) {
         Map<List<Object>, Work> shared = new HashMap<>();
         Map<SiteId, Work> work = new HashMap<>();
         for (SiteId site : questions.values().stream()
@@ -96,14 +132,14 @@ final class RoundTrip {
                 .distinct()
                 .toList()) {
             List<Fragment> own = fragmentsFor(site);
-            UnaryOperator<Fragment> form = forgetful.contains(site) ? replay : usual;
-            work.put(
-                    site,
-                    shared.computeIfAbsent(
-                            List.of(form, own),
-                            _ -> new Work(own.stream().map(form).toList(), keeping.retained())));
+            UnaryOperator<Fragment> form = forms.apply(site);
+            work.put(site, shared.computeIfAbsent(List.of(form, own), _ -> workOf(own, form)));
         }
         return work;
+    }
+
+    private Work workOf(List<Fragment> fragments, UnaryOperator<Fragment> form) {
+        return new Work(fragments.stream().map(form).toList(), keeping.retained());
     }
 
     /** Returns the sites that no longer hold a value that they were asked to recall. */

@@ -18,6 +18,7 @@ final class FailureDetector {
     /** A new leader may itself have been the one cut off, so it first gives every site time to dial. */
     private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(5);
 
+    private static final Duration CHANGE_OF_LEADER = Duration.ofSeconds(30);
     private static final Duration LATE = HEARTBEAT.multipliedBy(3);
 
     private final AwakeClock clock;
@@ -48,14 +49,17 @@ final class FailureDetector {
 
     /**
      * Takes over from the last leader, so that the deadline neither starts again nor comes early. Whichever of the two
-     * heard the site last is right. A time in which no coordinator listened counts only against a site that was silent
-     * before it.
+     * heard the site last is right. The time since the last leader counts as far as this coordinator was listening.
+     * Nobody knows what the site did in the rest, which counts only as far as an election or a restart may take, and only
+     * against a site that was silent before it.
      *
      * @param recorded the silence that the last leader wrote down
      * @param ago when it did so
+     * @param listened for how long this coordinator has been hearing one site or another
      */
-    synchronized void inherit(Duration recorded, Duration ago) {
-        Duration theirs = recorded.plus(ago);
+    synchronized void inherit(Duration recorded, Duration ago, Duration listened) {
+        Duration presumed = recorded.compareTo(LATE) < 0 ? Duration.ZERO : CHANGE_OF_LEADER;
+        Duration theirs = recorded.plus(Collections.min(List.of(ago, Collections.max(List.of(listened, presumed)))));
         Duration mine = everHeard ? length() : recorded.compareTo(LATE) < 0 ? length().plus(recorded) : theirs;
         Duration silence = Collections.min(List.of(mine, theirs, UNREACHABLE.minus(NEW_LEADERS_PATIENCE)));
         since = clock.nanos() - silence.toNanos();

@@ -27,6 +27,11 @@ public interface Federation extends AutoCloseable {
     /** Safe to call from any thread. */
     Traffic traffic();
 
+    /** Rises whenever the site comes back from a restart or a broken link, either of which may cost it its kept values. */
+    default long sessionsOf(SiteId site) {
+        return 0;
+    }
+
     /** Frees the attempt's pins and intermediates, without waiting for any site. */
     @Override
     void close();

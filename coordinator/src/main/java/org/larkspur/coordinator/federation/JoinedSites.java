@@ -86,6 +86,11 @@ final class JoinedSites implements Federation {
     }
 
     @Override
+    public long sessionsOf(SiteId site) {
+        return pinned.sessionsOf(site);
+    }
+
+    @Override
     public Traffic traffic() {
         return pinned.traffic();
     }

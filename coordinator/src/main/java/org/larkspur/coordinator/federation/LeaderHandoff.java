@@ -44,7 +44,8 @@ final class LeaderHandoff {
         this.scheduler = scheduler;
     }
 
-    synchronized void takeOver() {
+    /** @param listened see {@link FailureDetector#inherit} */
+    synchronized void takeOver(Duration listened) {
         Map<String, byte[]> entries = register.withPrefix(PREFIX);
         Wire.Roll roll = Messages.parse(
                 Wire.Roll.getDefaultInstance(), ByteString.copyFrom(entries.getOrDefault(ROLL, new byte[0])));
@@ -61,7 +62,7 @@ final class LeaderHandoff {
             }
             Wire.Roll.Entry entry = roll.getSitesMap().get(member.site().name());
             if (entry != null) {
-                member.silence().inherit(Duration.ofMillis(entry.getSilenceMillis()), ago);
+                member.silence().inherit(Duration.ofMillis(entry.getSilenceMillis()), ago, listened);
                 if (entry.hasAnchor()) {
                     member.recall(Anchor.decode(entry.getAnchor()));
                 }

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -15,11 +14,14 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.DictionaryMirror;
+import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
@@ -43,6 +45,7 @@ final class Member {
     /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
     private Optional<DictionaryMirror> session = Optional.empty();
 
+    private long sessions;
     private long lastEcho = Long.MIN_VALUE;
     private volatile long termOffset;
     private long lastTermFollowed;
@@ -75,6 +78,10 @@ final class Member {
 
     Optional<Anchor> anchor() {
         return anchor;
+    }
+
+    synchronized long sessions() {
+        return sessions;
     }
 
     SiteRates rates() {
@@ -125,6 +132,7 @@ final class Member {
         boolean begins = session.isEmpty();
         if (begins) {
             session = Optional.of(new DictionaryMirror());
+            sessions++;
         }
         return begins;
     }
@@ -206,14 +214,13 @@ final class Member {
         settle(inquiry -> clock.hasPassed(INQUIRY, inquiry.askedAt()));
     }
 
-    synchronized void renew(long term, List<Wire.Attempt> leases) {
+    synchronized void renew(long term, Map<AttemptId, Optional<DataVersion>> leases) {
         if (session.isPresent()) {
-            beat(
-                    LinkKind.MAIN,
-                    Wire.Beat.newBuilder()
-                            .setTerm(termHere(term))
-                            .addAllLeases(leases)
-                            .setNamesAll(true));
+            Wire.Beat.Builder beat =
+                    Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(true);
+            leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
+                    .addVersions(version.map(DataVersion::name).orElse("")));
+            beat(LinkKind.MAIN, beat);
         }
         beat(LinkKind.BULK, Wire.Beat.newBuilder());
     }

@@ -71,6 +71,7 @@ final class Pinning {
                 throw new PinnedVersionLost(site);
             }
         }
+        from.versions().forEach(trips::pinned);
         SortedMap<SiteId, Announcement> pinned =
                 pin(new TreeSet<>(from.versions().keySet()), from.versions());
         pinned.forEach((site, announcement) -> {
@@ -99,6 +100,7 @@ final class Pinning {
                         switch (outcome) {
                             case SiteReply.Opened(Announcement announcement, long nextStep) -> {
                                 pinned.put(site, announcement);
+                                trips.pinned(site, announcement.version());
                                 stepsSeen = Math.max(stepsSeen, nextStep);
                             }
                             case SiteReply.Refused(Refusal refusal)

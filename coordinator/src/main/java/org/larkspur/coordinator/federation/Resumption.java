@@ -9,6 +9,7 @@ import org.larkspur.algebra.id.SiteId;
 /**
  * Where an attempt stood when its last leader was lost.
  *
+ * @param versions none if it still waited to pin them
  * @param number counts from 1, and is in the ledger before any site hears of it, so no two leaders have the same
  */
 public record Resumption(

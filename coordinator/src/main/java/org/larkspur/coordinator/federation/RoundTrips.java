@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
@@ -39,6 +41,7 @@ final class RoundTrips {
     private final long term;
     private final int resumption;
     private final Set<SiteId> asked = ConcurrentHashMap.newKeySet();
+    private final Map<SiteId, DataVersion> versions = new ConcurrentHashMap<>();
     private final LongAdder tries = new LongAdder();
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
@@ -91,6 +94,19 @@ final class RoundTrips {
 
     boolean hasAsked(SiteId site) {
         return asked.contains(site);
+    }
+
+    /** From now on every beat claims the version, so that the site pins it again after a restart. */
+    void pinned(SiteId site, DataVersion version) {
+        versions.put(site, version);
+    }
+
+    Optional<DataVersion> versionAt(SiteId site) {
+        return Optional.ofNullable(versions.get(site));
+    }
+
+    long sessionsOf(SiteId site) {
+        return hub.member(site).sessions();
     }
 
     Federation.Traffic traffic() {

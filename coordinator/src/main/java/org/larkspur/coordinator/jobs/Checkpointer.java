@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.Document;
@@ -30,10 +33,21 @@ final class Checkpointer {
     private static final class Schedule {
         final RecoveryLog log;
         final long since = System.nanoTime();
+        final AtomicReference<CompletableFuture<Void>> awaited = new AtomicReference<>();
         long due = since + FIRST_AFTER.toNanos();
 
         Schedule(RecoveryLog log) {
             this.log = log;
+        }
+
+        void awaitNextPiece() throws InterruptedException {
+            CompletableFuture<Void> stored = new CompletableFuture<>();
+            awaited.set(stored);
+            try {
+                stored.get();
+            } catch (ExecutionException e) {
+                throw (RuntimeException) e.getCause();
+            }
         }
     }
 
@@ -45,7 +59,9 @@ final class Checkpointer {
     }
 
     void add(AttemptId attempt, RecoveryLog log) {
-        attempts.put(attempt, new Schedule(log));
+        Schedule schedule = new Schedule(log);
+        log.storeIn(schedule::awaitNextPiece);
+        attempts.put(attempt, schedule);
     }
 
     void remove(AttemptId attempt) {
@@ -60,23 +76,32 @@ final class Checkpointer {
                 < MOST_BYTES_OF_ALL_LOGS;
         List<Command.Checkpoint.Piece> pieces = new ArrayList<>();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        List<CompletableFuture<Void>> awaited = new ArrayList<>();
         try {
-            attempts.forEach((id, attempt) -> takeIfDue(attempt, hasRoom).ifPresent(piece -> {
-                if (bytes.size() + piece.length > LeaderTerm.MAX_ATTACHED_BYTES) {
-                    commit(pieces, bytes);
-                }
-                pieces.add(new Command.Checkpoint.Piece(id, piece.length));
-                bytes.writeBytes(piece);
-            }));
+            attempts.forEach((id, attempt) -> takeIfDue(attempt, hasRoom, awaited)
+                    .ifPresent(piece -> {
+                        if (bytes.size() + piece.length > LeaderTerm.MAX_ATTACHED_BYTES) {
+                            commit(pieces, bytes);
+                        }
+                        pieces.add(new Command.Checkpoint.Piece(id, piece.length));
+                        bytes.writeBytes(piece);
+                    }));
             commit(pieces, bytes);
-        } catch (NotLeading _) {
+        } catch (NotLeading e) {
             // The next leader asks the sites again for what was not stored.
+            awaited.forEach(stored -> stored.completeExceptionally(e));
+        } finally {
+            awaited.forEach(stored -> stored.complete(null));
         }
     }
 
-    private static Optional<byte[]> takeIfDue(Schedule attempt, boolean hasRoom) {
+    private static Optional<byte[]> takeIfDue(
+            Schedule attempt, boolean hasRoom, List<CompletableFuture<Void>> awaited) {
         long now = System.nanoTime();
-        if (now - attempt.due < 0 && !attempt.log.isFilling()) {
+        CompletableFuture<Void> stored = attempt.awaited.getAndSet(null);
+        if (stored != null) {
+            awaited.add(stored);
+        } else if (now - attempt.due < 0 && !attempt.log.isFilling()) {
             return Optional.empty();
         }
         attempt.due = now + (now - attempt.since) / AGE_PER_INTERVAL;

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param running jobs beyond this wait in the queue
  * @param unfinished submissions beyond this are turned away
- * @param attempts also the most leaders in a row under which it may get nowhere, since it may be what brings them down
+ * @param attempts also the most leaders that may be lost while it computes and gets nowhere, since it may be the cause
  * @param runTime under one leader
  */
 public record JobLimits(

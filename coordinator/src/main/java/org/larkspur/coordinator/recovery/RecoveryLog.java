@@ -47,6 +47,14 @@ public final class RecoveryLog {
         byte[] read(int index) throws IOException;
     }
 
+    /** Where the pieces go. */
+    @FunctionalInterface
+    public interface Store {
+        /** Returns once a piece that was taken after this call is durable. */
+        void awaitNextPiece() throws InterruptedException;
+    }
+
+    private final LostLeaders lostLeaders;
     private final StoredReplies earlier;
     private final Optional<RecoveryPiece.State> inherited;
     private final RecoveryPiece.State.Builder state;
@@ -55,6 +63,7 @@ public final class RecoveryLog {
     private int unstoredBytes;
     private RecoveryPiece.State lastTaken = RecoveryPiece.State.getDefaultInstance();
     private volatile Federation federation;
+    private Store store = () -> {};
 
     /** For a new attempt. */
     public RecoveryLog() {
@@ -63,6 +72,7 @@ public final class RecoveryLog {
 
     private RecoveryLog(StoredReplies earlier, Optional<RecoveryPiece.State> inherited) {
         this.earlier = earlier;
+        this.lostLeaders = inherited.map(LostLeaders::new).orElseGet(LostLeaders::new);
         this.inherited = inherited;
         this.state = inherited.map(RecoveryPiece.State::toBuilder).orElseGet(RecoveryPiece.State::newBuilder);
         this.told = new RecordedConditions.Answers(state);
@@ -81,10 +91,8 @@ public final class RecoveryLog {
             if (last.getProtocol() != ProtocolVersion.CURRENT || last.getResumptions() >= Resumption.MOST) {
                 return Optional.empty();
             }
-            RecoveryPiece.State next = last.toBuilder()
-                    .setResumptions(last.getResumptions() + 1)
-                    .setIdleResumptions(last.getIdleResumptions() + 1)
-                    .build();
+            RecoveryPiece.State next =
+                    last.toBuilder().setResumptions(last.getResumptions() + 1).build();
             return Optional.of(new RecoveryLog(new StoredReplies(count, pieces), Optional.of(next)));
         } catch (IOException e) {
             LOG.warn("a recovery log cannot be read, so its job starts a new attempt: {}", e.getMessage());
@@ -96,19 +104,55 @@ public final class RecoveryLog {
     public Federation open(
             Consortium consortium, AttemptId attempt, Submission submission, Supplier<Set<DatasetName>> datasets)
             throws InterruptedException {
-        if (inherited.isPresent()) {
-            federation = consortium.resume(attempt, submission, resumption(inherited.get()));
-            return federation;
+        boolean hasPinned = inherited.filter(last -> !last.getUnpinned()).isPresent();
+        Set<DatasetName> read = hasPinned ? datasetsOf(inherited.orElseThrow()) : datasets.get();
+        Federation opened = inherited.isPresent()
+                ? consortium.resume(attempt, submission, resumption(inherited.get(), read))
+                : consortium.open(attempt, submission, read);
+        try {
+            if (notePinned(opened, read)) {
+                store.awaitNextPiece();
+            }
+            computesUnlessReplaying();
+        } catch (InterruptedException | RuntimeException e) {
+            opened.close();
+            throw e;
         }
-        Set<DatasetName> read = datasets.get();
-        Federation opened = consortium.open(attempt, submission, read);
-        synchronized (this) {
-            state.setProtocol(ProtocolVersion.CURRENT);
-            read.forEach(dataset -> state.addDatasets(dataset.name()));
-            opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
-        }
+        return new WatchedFederation(opened, this);
+    }
+
+    /** @return whether the ledger says that nothing is pinned, which would let the next leader pin other versions */
+    private synchronized boolean notePinned(Federation opened, Set<DatasetName> read) {
+        boolean wasUnpinned = state.getUnpinned();
+        state.setProtocol(ProtocolVersion.CURRENT).clearUnpinned().clearDatasets();
+        read.stream().map(DatasetName::name).sorted().forEach(state::addDatasets);
+        opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
         federation = opened;
-        return opened;
+        return wasUnpinned;
+    }
+
+    /** Without one, nothing waits for a piece to be stored. */
+    public void storeIn(Store ledger) {
+        store = ledger;
+    }
+
+    /** Lets a new attempt be carried on even while it waits to pin, so that leaders lost meanwhile cost it no attempts. */
+    public synchronized void recordBeforePinning() {
+        state.setProtocol(ProtocolVersion.CURRENT).setUnpinned(true);
+    }
+
+    synchronized void waits() {
+        lostLeaders.waits();
+    }
+
+    void computesUnlessReplaying() throws InterruptedException {
+        if (earlier.areUsedUp() && noteComputing()) {
+            store.awaitNextPiece();
+        }
+    }
+
+    private synchronized boolean noteComputing() {
+        return lostLeaders.computes();
     }
 
     /** What the planner is to be told, so that a replay comes to the same plans. */
@@ -122,6 +166,7 @@ public final class RecoveryLog {
             Map<Lineage, RecoveryPiece.StoredReply> stored = earlier.take(round.requests().stream()
                     .map(request -> request.question().lineage())
                     .toList());
+            computesUnlessReplaying();
             Map<Lineage, Combined> replies = new HashMap<>();
             stored.forEach((key, reply) -> ReplyCodec.decode(reply).ifPresent(combined -> replies.put(key, combined)));
             Round rest = round.without(
@@ -156,9 +201,14 @@ public final class RecoveryLog {
         return open == null ? trafficOf(inherited.orElse(RecoveryPiece.State.getDefaultInstance())) : open.traffic();
     }
 
-    /** How many leaders in a row have carried the attempt on without storing a reply, this one included. */
+    /** How many leaders are {@linkplain LostLeaders held against} the attempt. */
     public synchronized int idleResumptions() {
-        return state.getIdleResumptions();
+        return lostLeaders.count();
+    }
+
+    /** How many leaders in a row have not come to the end of the stored replies, this one included. */
+    public synchronized int unfinishedReplays() {
+        return lostLeaders.unfinishedReplays();
     }
 
     public synchronized long storedBytes() {
@@ -176,13 +226,14 @@ public final class RecoveryLog {
      * @param withReplies false if there is no room for them, and they are to be dropped
      */
     public synchronized Optional<byte[]> takePiece(boolean withReplies) {
-        if (federation == null && inherited.isEmpty()) {
+        if (federation == null && inherited.isEmpty() && !state.getUnpinned()) {
             return Optional.empty();
         }
         RecoveryPiece.Builder piece = RecoveryPiece.newBuilder();
         if (withReplies && !unstored.isEmpty() && state.getStoredBytes() < MOST_STORED_BYTES) {
             piece.addAllReplies(unstored);
-            state.setStoredBytes(state.getStoredBytes() + unstoredBytes).setIdleResumptions(0);
+            state.setStoredBytes(state.getStoredBytes() + unstoredBytes);
+            lostLeaders.replyStored();
         }
         unstored.clear();
         unstoredBytes = 0;
@@ -191,6 +242,7 @@ public final class RecoveryLog {
                 .setBytesFromSites(traffic.bytesFromSites())
                 .setBytesToSites(traffic.bytesToSites());
         told.writeTo(state);
+        lostLeaders.writeTo(state);
         RecoveryPiece.State before = lastTaken;
         lastTaken = state.build();
         return lastTaken.equals(before)
@@ -211,14 +263,14 @@ public final class RecoveryLog {
         }
     }
 
-    private static Resumption resumption(RecoveryPiece.State state) {
+    private static Resumption resumption(RecoveryPiece.State state, Set<DatasetName> datasets) {
         Map<SiteId, DataVersion> versions = new TreeMap<>();
         state.getVersionsMap().forEach((site, version) -> versions.put(new SiteId(site), new DataVersion(version)));
-        return new Resumption(
-                state.getResumptions(),
-                state.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet()),
-                versions,
-                trafficOf(state));
+        return new Resumption(state.getResumptions(), datasets, versions, trafficOf(state));
+    }
+
+    private static Set<DatasetName> datasetsOf(RecoveryPiece.State state) {
+        return state.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet());
     }
 
     private static Federation.Traffic trafficOf(RecoveryPiece.State state) {

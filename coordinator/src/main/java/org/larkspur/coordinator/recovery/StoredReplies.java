@@ -31,6 +31,14 @@ final class StoredReplies {
         return next < count || !piece.isEmpty();
     }
 
+    /** Looks past the pieces that hold no reply. */
+    boolean areUsedUp() {
+        while (piece.isEmpty() && next < count) {
+            read(next++);
+        }
+        return piece.isEmpty();
+    }
+
     /** Whatever was stored for one round's questions. */
     Map<Lineage, RecoveryPiece.StoredReply> take(List<Lineage> questions) {
         while (!questions.isEmpty() && hasMore() && questions.stream().noneMatch(piece::containsKey)) {

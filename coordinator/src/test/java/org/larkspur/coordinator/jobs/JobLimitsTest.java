@@ -98,6 +98,23 @@ class JobLimitsTest {
     }
 
     @Test
+    void aResumedJobThatComputesWhileItsLeadersDieIsFailedByName() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY))) {
+            Node node = cluster.leader();
+            String id = node.ada().submit("{'script': 'persist', 'args': {'stores': 1}}");
+            for (int leader : List.of(1, 2, 3, 4)) {
+                await().until(() -> cluster.engine.started.size() == leader);
+                node.stop();
+                node.start();
+            }
+
+            assertThat(cluster.leader().ada().awaitEnd(id).at("/error/message").asText())
+                    .contains("the leader was lost");
+            assertThat(cluster.engine.started).hasSize(4);
+        }
+    }
+
+    @Test
     void aJobThatFillsTheHeapFailsByNameAtOnce() throws IOException {
         try (Coordinators cluster = start(JobLimits.STANDARD)) {
             Analyst ada = cluster.leader().ada();

@@ -175,12 +175,19 @@ public final class ShardedScan implements Scan {
         byte[] payload = ObjectCodec.packTight(new PassRequest.Batch(
                 Panel.LANES,
                 batch.parallelStream().map(WaitingConsumer::passRequest).toList()));
+        int givenUp = 0;
         for (int jobs = 0; jobs < MOST_JOBS_PER_BATCH && isWanted(batch) && cluster.isUp(); jobs++) {
             List<Cluster.Location> locations = registry.locations();
-            Optional<List<byte[]>> results =
-                    locations.isEmpty() ? Optional.empty() : await(cluster.run(payload, locations), batch, locations);
+            if (locations.isEmpty()) {
+                break;
+            }
+            CompletableFuture<List<byte[]>> job = cluster.run(payload, locations);
+            Optional<List<byte[]>> results = await(job, batch, locations);
             if (results.isPresent()) {
                 return read(results.get());
+            }
+            if (!job.isCancelled() && ++givenUp == MOST_JOBS_PER_BATCH) {
+                registry.rest();
             }
         }
         return List.of();

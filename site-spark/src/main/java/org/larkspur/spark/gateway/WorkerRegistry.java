@@ -39,6 +39,9 @@ final class WorkerRegistry {
      */
     static final Duration BARRIER = Duration.ofSeconds(60);
 
+    /** After Spark has given a batch up, unless a worker becomes ready meanwhile. Each try may take it seconds. */
+    static final Duration REST = Duration.ofSeconds(60);
+
     private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
 
     private record Heard(GatewayCall.Heartbeat heartbeat, long atNanos) {}
@@ -48,6 +51,7 @@ final class WorkerRegistry {
     private final Map<String, Heard> heard = new HashMap<>();
     private final Set<String> rejected = new HashSet<>();
     private OptionalLong barrierSinceNanos = OptionalLong.empty();
+    private OptionalLong restingSinceNanos = OptionalLong.empty();
     private long scannedBytes;
     private double passes;
     private long peakBytes;
@@ -78,6 +82,9 @@ final class WorkerRegistry {
         Heard before = heard.put(name, new Heard(heartbeat, nanos.getAsLong()));
         boolean same = before != null && before.heartbeat().incarnation().equals(heartbeat.incarnation());
         count(heartbeat.gauges(), same ? Optional.of(before.heartbeat().gauges()) : Optional.empty());
+        if (heartbeat.ready() && !(same && before.heartbeat().ready())) {
+            restingSinceNanos = OptionalLong.empty();
+        }
         if (ready() == shards()) {
             barrierSinceNanos = OptionalLong.empty();
         } else if (alone && !same) {
@@ -97,9 +104,9 @@ final class WorkerRegistry {
         peakBytes = Math.max(peakBytes, now.rowMemoryPeakBytes());
     }
 
-    /** One location for each shard, or none if no worker answers or they are still gathering. */
+    /** One location for each shard, or none if no worker answers or can store blocks, or they are still gathering, or rest. */
     synchronized List<Cluster.Location> locations() {
-        if (isAtBarrier()) {
+        if (isWithin(BARRIER, barrierSinceNanos) || isWithin(REST, restingSinceNanos)) {
             return List.of();
         }
         List<Cluster.Location> locations = new ArrayList<>();
@@ -114,8 +121,13 @@ final class WorkerRegistry {
         return locations;
     }
 
-    private boolean isAtBarrier() {
-        return barrierSinceNanos.isPresent() && nanos.getAsLong() - barrierSinceNanos.getAsLong() < BARRIER.toNanos();
+    /** They have failed a batch again and again, and would fail the next too. */
+    synchronized void rest() {
+        restingSinceNanos = OptionalLong.of(nanos.getAsLong());
+    }
+
+    private boolean isWithin(Duration span, OptionalLong sinceNanos) {
+        return sinceNanos.isPresent() && nanos.getAsLong() - sinceNanos.getAsLong() < span.toNanos();
     }
 
     /** The shard's two holders come before the others, who would have to fetch it. Among either, the ready come first. */
@@ -123,10 +135,10 @@ final class WorkerRegistry {
         record Choice(int steps, GatewayCall.Heartbeat heartbeat) {}
         return IntStream.range(0, shards())
                 .boxed()
-                .flatMap(steps ->
-                        answering(names.get((shard + steps) % shards()))
-                                .map(heartbeat -> new Choice(steps, heartbeat))
-                                .stream())
+                .flatMap(steps -> answering(names.get((shard + steps) % shards()))
+                        .filter(heartbeat -> !heartbeat.failing())
+                        .map(heartbeat -> new Choice(steps, heartbeat))
+                        .stream())
                 .sorted(Comparator.comparing((Choice choice) -> choice.steps() > 1)
                         .thenComparing(choice -> !choice.heartbeat().ready()))
                 .map(choice -> choice.heartbeat().incarnation())

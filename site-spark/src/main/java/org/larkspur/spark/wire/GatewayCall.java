@@ -10,11 +10,17 @@ public sealed interface GatewayCall {
      * Sent a few times a second, and answered with {@link ShardAssignment}.
      *
      * @param ready whether it has warmed up, and holds the blocks that it was last told to
+     * @param failing whether it keeps failing to store them
      * @param lanes the doubles in one of its vectors
      * @param registrations the attempts for which it may hold kept values
      */
     record Heartbeat(
-            WorkerIncarnation incarnation, boolean ready, int lanes, ScanGauges gauges, Set<Long> registrations)
+            WorkerIncarnation incarnation,
+            boolean ready,
+            boolean failing,
+            int lanes,
+            ScanGauges gauges,
+            Set<Long> registrations)
             implements GatewayCall {}
 
     /** Answered with a list of {@link TableMetadata}s. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.GatewayCall;
 import org.larkspur.spark.wire.GatewayEndpoint;
@@ -26,12 +27,14 @@ final class BlockCache implements AutoCloseable {
 
     private final Path folder;
     private final GatewayEndpoint gateway;
+    private final DiskWatch disk;
     private final Map<String, BlockFile> files = new HashMap<>();
     private final Map<DataVersion, List<TableCopy>> versions = new HashMap<>();
 
     private final Map<DataVersion, List<TableMetadata>> keyHashes = new HashMap<>();
 
-    BlockCache(Path folder, GatewayEndpoint gateway) {
+    BlockCache(Path folder, GatewayEndpoint gateway, DiskWatch disk) {
+        this.disk = disk;
         this.folder = folder;
         this.gateway = gateway;
     }
@@ -62,7 +65,8 @@ final class BlockCache implements AutoCloseable {
         versions.values()
                 .removeIf(tables -> !tables.stream().map(TableCopy::file).allMatch(files::containsValue));
         keyHashes.keySet().retainAll(versions.keySet());
-        try (Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
+        try (var _ = disk.begin();
+                Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
             for (Path file : listed.toList()) {
                 String name = file.getFileName().toString();
                 if (name.endsWith(SUFFIX) && !digests.contains(name.substring(0, name.length() - SUFFIX.length()))) {
@@ -103,7 +107,8 @@ final class BlockCache implements AutoCloseable {
         } else if (known != null) {
             files.remove(metadata.digest()).close();
         }
-        files.put(metadata.digest(), new BlockFile(metadata, folder.resolve(metadata.digest() + SUFFIX), gateway));
+        files.put(
+                metadata.digest(), new BlockFile(metadata, folder.resolve(metadata.digest() + SUFFIX), gateway, disk));
         return files.get(metadata.digest());
     }
 

@@ -25,6 +25,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.DirectReader;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.MappedFiles;
 import org.larkspur.site.store.PageCachePolicy;
 import org.larkspur.site.store.Table;
@@ -51,6 +52,7 @@ final class BlockFile implements AutoCloseable {
     private final TableMetadata metadata;
     private final Path file;
     private final GatewayEndpoint gateway;
+    private final DiskWatch watch;
     private final boolean foundOnDisk;
     private final MemorySegment cells;
     private final Object fileKey;
@@ -58,17 +60,21 @@ final class BlockFile implements AutoCloseable {
     private final BitSet prefetched = new BitSet();
     private volatile PageCachePolicy cachePolicy = PageCachePolicy.ALL;
 
-    BlockFile(TableMetadata metadata, Path file, GatewayEndpoint gateway) throws IOException {
+    BlockFile(TableMetadata metadata, Path file, GatewayEndpoint gateway, DiskWatch watch) throws IOException {
         this.metadata = metadata;
         this.file = file;
         this.gateway = gateway;
-        this.foundOnDisk = Files.exists(file);
-        Files.createDirectories(file.getParent());
-        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-            Arena arena = Arena.ofAuto();
-            cells = MappedFiles.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
+        this.watch = watch;
+        try (var _ = watch.begin()) {
+            this.foundOnDisk = Files.exists(file);
+            Files.createDirectories(file.getParent());
+            try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+                Arena arena = Arena.ofAuto();
+                cells = MappedFiles.plain(
+                        channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
+            }
+            fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         }
-        fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         disk = new DirectReader(file, cells, rowBytes());
     }
 
@@ -89,7 +95,7 @@ final class BlockFile implements AutoCloseable {
 
     /** False once the file has been removed, replaced or cut short. */
     boolean isOnDisk() {
-        try {
+        try (var _ = watch.begin()) {
             BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
             return Objects.equals(now.fileKey(), fileKey) && now.size() == cells.byteSize();
         } catch (IOException gone) {
@@ -150,7 +156,8 @@ final class BlockFile implements AutoCloseable {
         if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes, block)) {
             throw new IOException("the gateway's block " + block + " of " + dataset() + " is damaged");
         }
-        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        try (var _ = watch.begin();
+                FileChannel channel = FileChannel.open(file, WRITE)) {
             while (bytes.hasRemaining()) {
                 channel.write(bytes, offsetOf(block) + bytes.position());
             }
@@ -161,7 +168,9 @@ final class BlockFile implements AutoCloseable {
     }
 
     private boolean sound(int block) {
-        return matches(inPlace(block).asByteBuffer(), block);
+        try (var _ = watch.begin()) {
+            return matches(inPlace(block).asByteBuffer(), block);
+        }
     }
 
     private boolean matches(ByteBuffer bytes, int block) {

@@ -1,6 +1,7 @@
 package org.larkspur.spark.worker;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,7 +24,9 @@ import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.Shard;
+import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.spark.wire.CancellableWait;
 import org.larkspur.spark.wire.GatewayCall;
 import org.larkspur.spark.wire.GatewayEndpoint;
@@ -41,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardScanner implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardScanner.class);
     private static final Duration HEARTBEAT = Duration.ofMillis(250);
+    private static final Duration STALL = Duration.ofSeconds(15);
+    /** One may fail because the gateway has just let a version go. */
+    private static final int REFILLS_BEFORE_FAILING = 3;
 
     private final WorkerIncarnation incarnation;
     private final GatewayEndpoint gateway;
@@ -50,6 +57,7 @@ public final class ShardScanner implements AutoCloseable {
     private final BlockCache copies;
     private final Map<Long, KeptValues> registrations = new ConcurrentHashMap<>();
     private volatile Optional<ShardAssignment> assignment = Optional.empty();
+    private final AtomicInteger failedRefills = new AtomicInteger();
     private volatile boolean prefetched;
     private volatile boolean warming;
     private volatile boolean closed;
@@ -60,12 +68,22 @@ public final class ShardScanner implements AutoCloseable {
 
     public ShardScanner(
             WorkerIncarnation incarnation, Path stateDir, int threads, long memoryBytes, GatewayEndpoint gateway) {
+        this(incarnation, stateDir, threads, memoryBytes, gateway, new DiskWatch());
+    }
+
+    public ShardScanner(
+            WorkerIncarnation incarnation,
+            Path stateDir,
+            int threads,
+            long memoryBytes,
+            GatewayEndpoint gateway,
+            DiskWatch disk) {
         this.incarnation = incarnation;
         this.gateway = gateway;
         this.spill = stateDir.resolve("spill");
-        this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill);
+        this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill, SpillDisk.of(spill, 1), disk);
         this.scan = new SharedScan(threads, memory);
-        this.copies = new BlockCache(stateDir.resolve("tables"), gateway);
+        this.copies = new BlockCache(stateDir.resolve("tables"), gateway, disk);
     }
 
     public String name() {
@@ -95,11 +113,15 @@ public final class ShardScanner implements AutoCloseable {
         FatalErrors.essential("refill").start(() -> repeat(this::refill));
     }
 
-    /** Tells the gateway how things stand, and frees the values of attempts that are over. */
+    /** Tells the gateway how things stand, and frees the values of attempts that are over. A worker whose disk has stalled says nothing, and so is left out like one that hangs. */
     public void heartbeat() throws IOException {
+        if (memory.diskWatch().hasWaited(STALL)) {
+            return;
+        }
         GatewayCall call = new GatewayCall.Heartbeat(
                 incarnation,
                 prefetched && !warming,
+                failedRefills.get() >= REFILLS_BEFORE_FAILING,
                 Panel.LANES,
                 scan.gauges(memory),
                 Set.copyOf(registrations.keySet()));
@@ -118,13 +140,17 @@ public final class ShardScanner implements AutoCloseable {
             return;
         }
         try {
-            Files.createDirectories(spill);
+            try (var _ = memory.diskWatch().begin()) {
+                Files.createDirectories(spill);
+            }
             copies.keepOnly(latest.get().digests());
             for (Shard shard : latest.get().shards()) {
                 copies.prefetch(latest.get().current(), shard, () -> closed);
             }
             prefetched = true;
-        } catch (IOException e) {
+            failedRefills.set(0);
+        } catch (IOException | UncheckedIOException e) {
+            failedRefills.updateAndGet(failed -> Math.min(failed + 1, REFILLS_BEFORE_FAILING));
             prefetched = false;
             throw e;
         }

@@ -21,6 +21,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.spark.wire.TableMetadata;
 
 /** Cells that corruption while they are being scanned must never count ({@code journal/0133}). */
@@ -43,7 +44,8 @@ class BlockFileTest {
         file = new BlockFile(
                 new TableMetadata("loans", false, holding, List.of(), new int[] {(int) crc.getValue()}),
                 path,
-                _ -> cells);
+                _ -> cells,
+                new DiskWatch());
         file.prefetch(Shard.WHOLE, () -> false);
     }
 

@@ -19,6 +19,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.DiskWatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class BoundaryLog implements AutoCloseable {
     private final List<LogCopy> copies = new ArrayList<>();
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
+    private final DiskWatch disks = new DiskWatch();
     private final Thread writer;
 
     private boolean closed;
@@ -136,6 +138,10 @@ public final class BoundaryLog implements AutoCloseable {
     /** Whether the last attempt to write failed. */
     public boolean failing() {
         return failing;
+    }
+
+    public DiskWatch diskWatch() {
+        return disks;
     }
 
     /** How many groups of lines have been synced since the start. */
@@ -240,7 +246,7 @@ public final class BoundaryLog implements AutoCloseable {
     }
 
     private void commitOrFail(List<Entry> group) {
-        try {
+        try (var _ = disks.begin()) {
             commit(group);
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             if (!failing) {

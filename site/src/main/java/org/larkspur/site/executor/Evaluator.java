@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -36,6 +37,7 @@ import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.scan.SharedScan;
 import org.larkspur.site.scan.WorkerGauges;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
@@ -102,6 +104,7 @@ public final class Evaluator implements AutoCloseable {
             if (request.cancelled() || closed) {
                 throw new CancellationException();
             }
+            kept.setRebuilding(Stream.of(verdicts).anyMatch(Verdict.Forgotten.class::isInstance));
             return List.of(verdicts);
         });
     }
@@ -177,6 +180,11 @@ public final class Evaluator implements AutoCloseable {
         }
     }
 
+    /** Cancels the attempt's steps, and leaves its kept values for its next leader. */
+    public void supersedeSteps(AttemptId attempt) {
+        Optional.ofNullable(attempts.get(attempt)).ifPresent(KeptValues::supersedeSteps);
+    }
+
     /** A request that keeps and recalls nothing. */
     public Request request(AttemptId attempt, AnalystId analyst, Snapshot snapshot, Rules rules) {
         KeptValues none = new KeptValues(memory);
@@ -191,6 +199,10 @@ public final class Evaluator implements AutoCloseable {
     /** See {@link SharedScan#roomForCursors}. */
     public Optional<Runnable> roomForCursors(long bytes) {
         return scan.roomForCursors(bytes);
+    }
+
+    public DiskWatch diskWatch() {
+        return memory.diskWatch();
     }
 
     public WorkerGauges workerGauges() {

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The attempts that this site serves. What an attempt holds is freed when it is closed, or when the site stops hearing
- * of it. A change of leader frees its kept values, but leaves its version pinned for the new leader to carry on with.
+ * of it. A change of leader cancels its step, but leaves its version and its kept values for the new leader.
  */
 final class Attempts {
     /** Kept values are only a cache, and memory is scarce. */
@@ -72,6 +72,8 @@ final class Attempts {
 
     private final WorkMemory memory;
     private final Admission admission;
+    private final Claims claims;
+    private long claimedAt;
 
     Attempts(
             Fence fence, Suspects suspects, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
@@ -84,6 +86,7 @@ final class Attempts {
         this.evaluator = evaluator;
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
+        this.claims = new Claims(store);
         this.clock = clock;
     }
 
@@ -231,11 +234,18 @@ final class Attempts {
     }
 
     /**
+     * @param versions what the running attempts have pinned here, as far as the leader knows
      * @param areAll no other attempt will come back, so none need keep a version: neither one that this site forgot as
      *     it restarted, nor one whose close was lost with a link or a leader
      */
-    synchronized void renew(long term, List<AttemptId> running, boolean areAll) {
+    synchronized void renew(long term, List<AttemptId> running, Map<AttemptId, DataVersion> versions, boolean areAll) {
         if (leads(term)) {
+            if (areAll) {
+                Map<AttemptId, DataVersion> unleased = new HashMap<>(versions);
+                unleased.keySet().removeAll(leases.keySet());
+                claims.renew(running, unleased);
+                claimedAt = clock.nanos();
+            }
             if (areAll && leases.keySet().containsAll(running)) {
                 store.endGrace();
             }
@@ -259,6 +269,7 @@ final class Attempts {
 
     synchronized void closeAll() {
         List.copyOf(leases.keySet()).forEach(this::end);
+        claims.dropAll();
     }
 
     synchronized void expire() {
@@ -275,6 +286,9 @@ final class Attempts {
             }
         });
         over.forEach(this::end);
+        if (clock.hasPassed(PIN_LAPSES, claimedAt)) {
+            claims.dropAll();
+        }
         admission.tick(clock.nanos());
     }
 
@@ -283,13 +297,14 @@ final class Attempts {
             LOG.info("Following the leader of term {}, for which {} attempts stay pinned", term, leases.size());
             leases.replaceAll((_, lease) ->
                     lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.subject()));
-            // The new leader replays to some earlier step, which has no use for the values of the last.
-            leases.keySet().forEach(this::discard);
+            // Values are named by their lineage, so those that the new leader recalls cannot be stale.
+            leases.keySet().forEach(evaluator::supersedeSteps);
         }
         return term > 0 && term == fence.term();
     }
 
     private void end(AttemptId attempt) {
+        claims.drop(attempt);
         Lease lease = leases.remove(attempt);
         if (lease != null) {
             LOG.info("job {}: attempt {} closed", attempt.job(), attempt.number());

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import java.util.Optional;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.scan.ScanGauges;
@@ -18,6 +19,7 @@ final class Heartbeats {
     private final String coordinator;
     private final SiteStatus site;
     private final Outbox outbox;
+    private Optional<Wire.Beat> unanswered = Optional.empty();
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
     Heartbeats(String coordinator, SiteStatus site, Outbox outbox) {
@@ -27,6 +29,19 @@ final class Heartbeats {
     }
 
     void answer(Wire.Beat beat, long fence) {
+        if (site.waitsForADisk()) {
+            if (beat.hasAnchor() || unanswered.isEmpty()) {
+                unanswered = Optional.of(beat);
+            }
+            return;
+        }
+        // The coordinator moves its anchor only once the beat that greeted the site, or brought one, has been echoed.
+        unanswered.ifPresent(earlier -> send(earlier, fence));
+        unanswered = Optional.empty();
+        send(beat, fence);
+    }
+
+    private void send(Wire.Beat beat, long fence) {
         Status status = new Status(outbox.activity(), figures(fence, site.gauges()));
         // A greeting or an inquiry waits for its own echo.
         boolean quiet = beat.getNamesAll() && status.equals(reported);

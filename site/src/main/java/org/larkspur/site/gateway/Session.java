@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
@@ -111,10 +112,15 @@ final class Session {
             close();
             return;
         }
-        attempts.renew(
-                beat.getTerm(),
-                beat.getLeasesList().stream().map(Identifiers::decode).toList(),
-                beat.getNamesAll());
+        List<AttemptId> running =
+                beat.getLeasesList().stream().map(Identifiers::decode).toList();
+        Map<AttemptId, DataVersion> versions = new HashMap<>();
+        for (int i = 0; i < Math.min(running.size(), beat.getVersionsCount()); i++) {
+            if (!beat.getVersions(i).isEmpty()) {
+                versions.put(running.get(i), new DataVersion(beat.getVersions(i)));
+            }
+        }
+        attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
         announce();
         heartbeats.answer(beat, attempts.fence());
     }

@@ -1,6 +1,7 @@
 package org.larkspur.site.gateway;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
@@ -16,6 +17,8 @@ import org.slf4j.LoggerFactory;
 /** What a site may say of itself, and whether it is fit to say anything. */
 final class SiteStatus {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStatus.class);
+
+    private static final Duration SLOW_DISK = Duration.ofSeconds(5);
 
     private final SiteStore store;
     private final BoundaryLog log;
@@ -46,7 +49,17 @@ final class SiteStatus {
 
     /** An unfit site falls silent. Its jobs then wait, as in any outage, and fail by name if it is not repaired. */
     boolean mayServe() {
-        return !rolledBack && store.intact();
+        try (var _ = evaluator.diskWatch().begin()) {
+            return !rolledBack && store.intact();
+        }
+    }
+
+    /**
+     * A site that waits for a disk sends no heartbeat, and nothing else changes. So that costs its jobs nothing unless it
+     * lasts as long as an outage that fails them.
+     */
+    boolean waitsForADisk() {
+        return evaluator.diskWatch().hasWaited(SLOW_DISK);
     }
 
     boolean rolledBack() {

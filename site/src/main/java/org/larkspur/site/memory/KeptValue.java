@@ -60,7 +60,7 @@ public final class KeptValue {
         ByteBuffer bytes = buffer(length);
         bytes.asDoubleBuffer().put(cells, 0, length);
         checksums[block] = Checksum.of(bytes.array());
-        try {
+        try (var _ = memory.diskWatch().begin()) {
             if (file == null) {
                 file = memory.newSpillFile();
             }
@@ -84,7 +84,7 @@ public final class KeptValue {
             return true;
         }
         ByteBuffer bytes = buffer(lengths[block]);
-        try {
+        try (var _ = memory.diskWatch().begin()) {
             while (bytes.hasRemaining()) {
                 if (file.read(bytes, spilledAt[block] + bytes.position()) < 0) {
                     return false;
@@ -112,7 +112,7 @@ public final class KeptValue {
         }
         freed = true;
         Arrays.fill(pages, null);
-        try {
+        try (var _ = memory.diskWatch().begin()) {
             if (file != null) {
                 file.close();
             }

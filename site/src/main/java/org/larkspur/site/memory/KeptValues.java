@@ -21,6 +21,8 @@ public final class KeptValues {
     private long steps;
     private volatile Drafts latest;
     private volatile boolean closed;
+    private volatile boolean rebuilding;
+    private volatile Object leader = new Object();
 
     /** What the attempt holds once so many steps have ended. */
     public record Inventory(long steps, Set<Lineage> values) {}
@@ -68,6 +70,15 @@ public final class KeptValues {
         return steps;
     }
 
+    /** Whether its last step recalled a value that was gone, so that the next brings the recipe. */
+    public boolean isRebuilding() {
+        return rebuilding;
+    }
+
+    public void setRebuilding(boolean valueWasGone) {
+        rebuilding = valueWasGone;
+    }
+
     /** Whether its latest step has ended. */
     public boolean isBetweenSteps() {
         return latest == null || latest.settled;
@@ -75,6 +86,11 @@ public final class KeptValues {
 
     public boolean closed() {
         return closed;
+    }
+
+    /** Cancels the steps under way. What is held stays, and so does the count of steps, by which the scan tells a long job. */
+    public void supersedeSteps() {
+        leader = new Object();
     }
 
     /** Frees every value, and any that a step still under way goes on to write. */
@@ -109,6 +125,7 @@ public final class KeptValues {
     public final class Drafts {
         private final Map<KeptName, KeptValue> written = new HashMap<>();
         private final Set<KeptName> givenUp = new HashSet<>();
+        private final Object askedBy = leader;
         private volatile boolean settled;
         private volatile boolean abandoned;
 
@@ -140,7 +157,16 @@ public final class KeptValues {
         /** Ends the step: cleared drafts become visible, and all that is not retained is freed. */
         public synchronized void settle(Set<KeptName> cleared, Set<Lineage> retained) {
             settled = true;
-            KeptValues.this.settle(written, cleared, retained);
+            if (superseded()) {
+                // It will be asked again, and recall what it would now have let go of.
+                keep(written, Set.of(), _ -> true);
+            } else {
+                KeptValues.this.settle(written, cleared, retained);
+            }
+        }
+
+        public boolean superseded() {
+            return askedBy != leader;
         }
 
         /** Nobody waits for the step any more, though its attempt goes on. */

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.larkspur.site.store.DiskWatch;
 
 /** A site's memory budget, and the spill space behind it. */
 public final class RowMemory {
@@ -24,6 +25,7 @@ public final class RowMemory {
     private final Allowance spill;
     private final SpillDisk disk;
     private final WorkMemory work = new WorkMemory();
+    private final DiskWatch watch;
     private final Path folder;
     private final AtomicLong files = new AtomicLong();
     private final AtomicLong values = new AtomicLong();
@@ -33,8 +35,13 @@ public final class RowMemory {
         this(budgetBytes, spillBytes, folder, SpillDisk.of(folder, 1));
     }
 
-    /** Empties the folder, since nothing in it outlives the process that wrote it. */
     public RowMemory(long budgetBytes, long spillBytes, Path folder, SpillDisk disk) {
+        this(budgetBytes, spillBytes, folder, disk, new DiskWatch());
+    }
+
+    /** Empties the folder, since nothing in it outlives the process that wrote it. */
+    public RowMemory(long budgetBytes, long spillBytes, Path folder, SpillDisk disk, DiskWatch watch) {
+        this.watch = watch;
         this.disk = disk;
         this.budget = new Allowance(budgetBytes);
         this.spill = new Allowance(spillBytes);
@@ -62,13 +69,20 @@ public final class RowMemory {
         return work;
     }
 
+    /** Of the spill's disk, and of those from which this memory is filled. */
+    public DiskWatch diskWatch() {
+        return watch;
+    }
+
     public Allowance spill() {
         return spill;
     }
 
     /** The bytes that all values together may take, as the disk stands now. */
     public long roomForValues() {
-        return budget.limit() / 2 + Math.min(spill.limit(), spill.used() + disk.room());
+        try (var _ = watch.begin()) {
+            return budget.limit() / 2 + Math.min(spill.limit(), spill.used() + disk.room());
+        }
     }
 
     /** How many values are held, in memory or spilled. */
@@ -91,7 +105,9 @@ public final class RowMemory {
     }
 
     boolean tryTakeSpill(long bytes) {
-        return disk.mayWrite(bytes) && spill.tryTake(bytes);
+        try (var _ = watch.begin()) {
+            return disk.mayWrite(bytes) && spill.tryTake(bytes);
+        }
     }
 
     FileChannel newSpillFile() throws IOException {

@@ -13,17 +13,23 @@ final class AbsentJobs {
     /** Ample for a slower site's pass, a round trip and the coordinator's work on the replies. */
     static final long BACK_WITHIN = Duration.ofSeconds(10).toNanos();
 
-    private final Map<KeptValues, Long> lastPassEnded = new IdentityHashMap<>();
+    private record LastPass(long ended, boolean urgent) {}
 
-    void passEnded(KeptValues attempt, long now) {
-        lastPassEnded.put(attempt, now);
+    private final Map<KeptValues, LastPass> lastPassEnded = new IdentityHashMap<>();
+
+    void passEnded(KeptValues attempt, boolean urgent, long now) {
+        lastPassEnded.put(attempt, new LastPass(now, urgent));
     }
 
-    /** Those that might come back to a pass of one class. A short job is not held up for long loops. */
-    int count(ServiceClass service, long now) {
-        lastPassEnded.entrySet().removeIf(entry -> entry.getKey().closed() || now - entry.getValue() >= BACK_WITHIN);
+    /** Those that might come back to a pass of one class. A short job is not held up for long loops, nor an urgent pass for jobs that have left those behind. */
+    int count(ServiceClass service, boolean urgent, long now) {
+        lastPassEnded
+                .entrySet()
+                .removeIf(entry ->
+                        entry.getKey().closed() || now - entry.getValue().ended() >= BACK_WITHIN);
         return (int) lastPassEnded.keySet().stream()
                 .filter(attempt -> attempt.isBetweenSteps() && service.isOpenTo(attempt.steps()))
+                .filter(attempt -> !urgent || lastPassEnded.get(attempt).urgent())
                 .count();
     }
 }

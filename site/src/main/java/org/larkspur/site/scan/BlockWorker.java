@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 
 /**
@@ -19,8 +20,8 @@ final class BlockWorker implements AutoCloseable {
     private static final int TILES_KEPT = 32;
 
     private final ScanMeter meter;
-    private final TileCache cache = new TileCache();
-    private final Tile allRows = new Tile(cache);
+    private final TileCache cache;
+    private final Tile allRows;
     private final List<Tile> tiles = new ArrayList<>();
     private final List<Section> sections = new ArrayList<>();
     private List<ScanTask.Slot> arranged = List.of();
@@ -30,7 +31,9 @@ final class BlockWorker implements AutoCloseable {
     /** The consumers that have the same {@link ScanConsumer#derivedTable}, or none, by cohort. */
     private record Section(List<Group> groups, List<TableStacks> stacks) {}
 
-    BlockWorker(ScanMeter meter) {
+    BlockWorker(ScanMeter meter, DiskWatch disks) {
+        this.cache = new TileCache(disks);
+        this.allRows = new Tile(cache);
         this.meter = meter;
     }
 

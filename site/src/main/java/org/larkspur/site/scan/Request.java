@@ -87,7 +87,7 @@ public record Request(
     }
 
     public boolean cancelled() {
-        return (cancellable && kept.closed()) || drafts.abandoned();
+        return (cancellable && (kept.closed() || drafts.superseded())) || drafts.abandoned();
     }
 
     public CohortName nameOf(Cohort cohort) {

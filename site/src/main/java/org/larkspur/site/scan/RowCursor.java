@@ -7,6 +7,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.RowStream;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 
 /**
@@ -18,13 +19,22 @@ public final class RowCursor implements RowStream {
     private final RowProgram program;
     private final RowProgram.Frame frame;
     private final ScanMeter meter;
-    private final TileCache cache = new TileCache();
-    private final Tile tile = new Tile(cache);
+    private final TileCache cache;
+    private final Tile tile;
     private final long end;
     private long next;
 
-    RowCursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows, ScanMeter meter) {
+    RowCursor(
+            Request request,
+            DatasetName base,
+            List<RowExpr> roots,
+            long firstRow,
+            long rows,
+            ScanMeter meter,
+            DiskWatch disks) {
         Objects.checkFromIndexSize(firstRow, rows, request.table(base).rows());
+        this.cache = new TileCache(disks);
+        this.tile = new Tile(cache);
         this.roots = roots;
         this.program = RowProgram.repeatable(request, base, roots);
         this.frame = program.newFrame();

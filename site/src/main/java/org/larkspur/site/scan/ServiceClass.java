@@ -20,6 +20,7 @@ public enum ServiceClass {
     static final int FLOPS_PER_CELL_IN_MEMORY = 100;
 
     private static final int STEPS_OF_A_SHORT_JOB = 20;
+    private static final int MOST_STEPS_COUNTED = 4;
     private static final int MOST_READS_IF_URGENT = 16;
 
     private final int mostReadsPerPass;
@@ -43,11 +44,20 @@ public enum ServiceClass {
 
     /**
      * A job's first step is often its only one, and a table that jobs share is often all that they wait for. A young job is
-     * also urgent while all its steps, were they like this one, would not add up to a wide one.
+     * also urgent while its steps, were they like this one, would not add up to a wide one. No more than a few are counted,
+     * or a short loop would end among the long ones that began with it.
      */
     static boolean isUrgent(Request request, long flopsPerRow, long readFlops) {
         long steps = request.kept().steps();
-        return steps == 0 || !request.cancellable() || of((steps + 1) * flopsPerRow, readFlops, steps) == SHORT;
+        if (request.kept().isRebuilding()
+                && steps < STEPS_OF_A_SHORT_JOB
+                && of(flopsPerRow, readFlops, steps) != HEAVY) {
+            // A short loop's recipe must not wait among those of the long loops that the same fault has struck.
+            return true;
+        }
+        return steps == 0
+                || !request.cancellable()
+                || of(Math.min(steps + 1, MOST_STEPS_COUNTED) * flopsPerRow, readFlops, steps) == SHORT;
     }
 
     /** Whether the next step of a job that has made so many can be of this class. */

@@ -19,6 +19,7 @@ import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.scan.CircularScan.Turn;
+import org.larkspur.site.store.DiskWatch;
 
 /**
  * The threads that read a site's blocks. A thread takes the next block of a {@link CircularScan} together with all its
@@ -34,6 +35,7 @@ public final class SharedScan implements Scan {
     private final Deque<ScanTask> ended = new ArrayDeque<>();
     private final AbsentJobs absentJobs = new AbsentJobs();
     private final ScanMeter meter = new ScanMeter();
+    private final DiskWatch disks;
     private final CohortCache cohorts;
     private final List<Thread> threads;
     private boolean closed;
@@ -46,6 +48,7 @@ public final class SharedScan implements Scan {
     /** @param memory pays for the consumers and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
         admission = new ScanAdmission(memory.work());
+        disks = memory.diskWatch();
         buffers = new ReadBuffers(threadCount);
         cohorts = new CohortCache(memory.budget());
         threads = IntStream.range(0, threadCount)
@@ -113,7 +116,7 @@ public final class SharedScan implements Scan {
 
     /** A reader that takes no part in the passes, though what it reads is counted with them. */
     public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
-        return new RowCursor(request, base, roots, firstRow, rows, meter);
+        return new RowCursor(request, base, roots, firstRow, rows, meter, disks);
     }
 
     /**
@@ -159,7 +162,7 @@ public final class SharedScan implements Scan {
     }
 
     private void work(int thread) {
-        try (BlockWorker worker = new BlockWorker(meter)) {
+        try (BlockWorker worker = new BlockWorker(meter, disks)) {
             while (doNext(worker, thread)) {}
         }
     }
@@ -184,7 +187,7 @@ public final class SharedScan implements Scan {
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
                 for (CircularScan circularScan : circularScans) {
-                    int absent = absentJobs.count(circularScan.name().service(), now);
+                    int absent = absentFrom(circularScan, now);
                     long pauseLeft = circularScan.pauseLeft(thread, absent, now);
                     if (pauseLeft > 0) {
                         pause = Math.min(pause, pauseLeft);
@@ -291,8 +294,7 @@ public final class SharedScan implements Scan {
             circularScan.cancel();
         }
         virtualTime = circularScan.catchUp(virtualTime);
-        Turn turn = circularScan.nextTurn(
-                thread, absentJobs.count(circularScan.name().service(), now), now);
+        Turn turn = circularScan.nextTurn(thread, absentFrom(circularScan, now), now);
         if (circularScan.isEmpty()) {
             circularScans.remove(circularScan);
         }
@@ -300,6 +302,11 @@ public final class SharedScan implements Scan {
             changed.signal();
         }
         return turn;
+    }
+
+    private int absentFrom(CircularScan circularScan, long now) {
+        return absentJobs.count(
+                circularScan.name().service(), circularScan.name().urgent(), now);
     }
 
     private void scan(BlockWorker worker, int thread, Turn turn) {
@@ -314,7 +321,7 @@ public final class SharedScan implements Scan {
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
-                    absentJobs.passEnded(task.request.kept(), now);
+                    absentJobs.passEnded(task.request.kept(), task.circularScan.urgent(), now);
                     ended.add(task);
                     changed.signal();
                 }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
@@ -19,6 +20,7 @@ final class TileCache implements AutoCloseable {
     /** Asking for more columns means copying the tile again, so the range grows in steps. */
     private static final int COLUMN_STEP = 40;
 
+    private final DiskWatch disks;
     private final List<Slot> slots = new ArrayList<>();
     /** The most recently used first. */
     private final List<DerivedPanel> derived = new ArrayList<>(
@@ -57,6 +59,10 @@ final class TileCache implements AutoCloseable {
             panel.close();
             buffer.close();
         }
+    }
+
+    TileCache(DiskWatch disks) {
+        this.disks = disks;
     }
 
     /** Between blocks: frees enough of what it holds beyond the footprint that the two together stay within the limit. */
@@ -246,7 +252,9 @@ final class TileCache implements AutoCloseable {
         Slot slot = free < slots.size() ? slots.remove(free) : new Slot(table.cols());
         slots.add(inUse, slot);
         long start = System.nanoTime();
-        slot.cells = table.read(block, slot.buffer);
+        try (var _ = disks.begin()) {
+            slot.cells = table.read(block, slot.buffer);
+        }
         copyNanos += System.nanoTime() - start;
         slot.table = table;
         slot.firstCol = table.cols();

@@ -25,6 +25,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,7 +63,7 @@ class ReadBuffersTest {
                 .toList();
         long[] firstRow = new long[Tile.WORDS];
         firstRow[0] = 1;
-        try (TileCache cache = new TileCache()) {
+        try (TileCache cache = new TileCache(new DiskWatch())) {
             for (int turn = 0; turn < 36; turn++) {
                 List<Table> read = List.of(tables.get(turn % 6), tables.get(turn / 6));
                 BufferNeeds footprint = new BufferNeeds();

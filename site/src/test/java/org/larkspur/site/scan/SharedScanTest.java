@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.site.scan.Lender.*;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -195,6 +196,73 @@ class SharedScanTest {
         assertThat(passes).extracting(CircularScan::served).containsExactly(100L, 100L, 1600L);
     }
 
+    @Test
+    void aShortLoopStaysUrgentToItsEndButNoCostlierOrLongerJobDoes() {
+        Request loop = request("anyone");
+        for (int step = 1; step < 20; step++) {
+            loop.kept().newDrafts().settle(Set.of(), Set.of());
+            assertThat(ServiceClass.isUrgent(loop, 900, 40_000))
+                    .as("after %d steps", step)
+                    .isTrue();
+        }
+        assertThat(ServiceClass.isUrgent(loop, 3200, 40_000)).isFalse();
+        loop.kept().newDrafts().settle(Set.of(), Set.of());
+        assertThat(ServiceClass.isUrgent(loop, 900, 40_000)).isFalse();
+    }
+
+    @Test
+    void aShortLoopsRebuildIsUrgentAndALongOnesIsNot() {
+        Request loop = request("anyone");
+        IntStream.range(0, 10).forEach(_ -> loop.kept().newDrafts().settle(Set.of(), Set.of()));
+        assertThat(ServiceClass.isUrgent(loop, 12_000, 40_000)).isFalse();
+
+        loop.kept().setRebuilding(true);
+
+        assertThat(ServiceClass.isUrgent(loop, 12_000, 40_000)).isTrue();
+        assertThat(ServiceClass.isUrgent(loop, 300_000, 40_000)).isFalse();
+        IntStream.range(0, 10).forEach(_ -> loop.kept().newDrafts().settle(Set.of(), Set.of()));
+        assertThat(ServiceClass.isUrgent(loop, 12_000, 40_000)).isFalse();
+    }
+
+    @Test
+    void anUrgentPassDoesNotSlowDownForJobsThatWillNotJoinIt() {
+        AbsentJobs absent = new AbsentJobs();
+        IntStream.range(0, 80).forEach(_ -> absent.passEnded(new KeptValues(memory), false, 0));
+        absent.passEnded(new KeptValues(memory), true, 0);
+
+        assertThat(absent.count(ServiceClass.SHORT, true, 1)).isOne();
+        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isEqualTo(81);
+    }
+
+    @Test
+    void aNewLeaderCancelsALongLoopsPassAndDoesNotMakeItUrgentAgain() {
+        Request before = request("anyone");
+        KeptValues kept = before.kept();
+        IntStream.range(0, 20).forEach(_ -> kept.newDrafts().settle(Set.of(), Set.of()));
+
+        kept.supersedeSteps();
+
+        Request after = new Request(ATTEMPT, before.analyst(), snapshot, before.rules(), kept, kept.newDrafts(), true);
+        assertThat(List.of(before, before.shared(), after))
+                .extracting(Request::cancelled)
+                .containsExactly(true, false, false);
+        assertThat(passOf(after).name())
+                .extracting(CircularScan.Name::service, CircularScan.Name::urgent)
+                .containsExactly(ServiceClass.ITERATING, false);
+    }
+
+    @Test
+    void aPassThatIsBusyWithItsArithmeticWaitsForNoDisk() {
+        Brake busy = new Brake();
+        CompletableFuture<PassResult> pass = submit(busy);
+        busy.reached.join();
+        boolean waits = memory.diskWatch().hasWaited(Duration.ZERO);
+        busy.released.complete(null);
+        pass.join();
+
+        assertThat(waits).isFalse();
+    }
+
     private CircularScan passOf(Request request) {
         CohortName rows = request.nameOf(EVERYONE);
         Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
@@ -217,15 +285,16 @@ class SharedScanTest {
         KeptValues attempt = new KeptValues(memory);
         KeptValues.Drafts step = attempt.newDrafts();
 
-        absent.passEnded(attempt, 0);
-        assertThat(absent.count(ServiceClass.SHORT, 1)).isZero();
+        absent.passEnded(attempt, false, 0);
+        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isZero();
         step.settle(Set.of(), Set.of());
-        assertThat(absent.count(ServiceClass.SHORT, 1)).isOne();
-        assertThat(absent.count(ServiceClass.ITERATING, 1)).isZero();
-        assertThat(absent.count(ServiceClass.SHORT, AbsentJobs.BACK_WITHIN)).isZero();
-        absent.passEnded(attempt, 0);
+        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isOne();
+        assertThat(absent.count(ServiceClass.ITERATING, false, 1)).isZero();
+        assertThat(absent.count(ServiceClass.SHORT, false, AbsentJobs.BACK_WITHIN))
+                .isZero();
+        absent.passEnded(attempt, false, 0);
         attempt.close();
-        assertThat(absent.count(ServiceClass.SHORT, 1)).isZero();
+        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isZero();
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.larkspur.cli.links.Questions.BUREAU;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.scoreOf;
 import static org.larkspur.cli.links.Simulation.FIRST;
@@ -10,7 +11,9 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -19,19 +22,26 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
+import org.larkspur.coordinator.federation.Resumption;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
-import org.larkspur.testing.KnownIssue;
 
-/** Outages that fail a job which should only wait, or hang one which should fail. */
+/** A fault that passes costs a job only time, and one that lasts fails it by name. */
 @Timeout(120)
-class KnownOutageFaultsTest {
+class PassingFaultsTest {
     private static final String LENDER = "lender-1";
+
+    private static final Answer SUM = Questions.scalar(TestSite.sum(0, 0));
 
     private Simulation world;
 
@@ -46,8 +56,10 @@ class KnownOutageFaultsTest {
     }
 
     @Test
-    @KnownIssue("H6: a site whose scan is stuck on its disk goes on sending heartbeats")
     void aDiskThatStopsAnsweringHangsNoJob() throws Exception {
+        world.lender1.timesItsDisk = true;
+        world.restart(world.lender1);
+        world.advance(1);
         Federation job = world.open("job", LOANS);
         Snapshot sound = world.lender1.store.current();
         StalledTable stalled = new StalledTable(sound.tables().get(LOANS));
@@ -61,16 +73,71 @@ class KnownOutageFaultsTest {
             stalled.reached.get(60, TimeUnit.SECONDS);
 
             Future<?> step = world.asking(job, scoreOf(LOANS));
-            world.advance(300);
+            world.advance(120);
+            assertThat(step).isNotDone();
+            assertThat(world.ask(world.open("elsewhere", BUREAU), scoreOf(BUREAU)))
+                    .containsExactly(SUM);
+            world.advance(12);
 
-            assertThat(step.isDone()).as("the step has ended after 300 s").isTrue();
+            assertThat(step).isDone();
+            assertThat(catchThrowable(() -> world.finish(step)))
+                    .isInstanceOfSatisfying(
+                            LarkspurException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.SITE_UNREACHABLE));
         } finally {
             stalled.released.complete(null);
         }
+
+        world.until(() -> world.lender1.evaluator.gauges().consumers() == 0);
+        world.advance(3);
+        assertThat(world.ask(world.open("later", LOANS), scoreOf(LOANS))).containsExactly(SUM, SUM);
     }
 
     @Test
-    @KnownIssue("H8: a site lets the version go while its only coordinator is paused, and the job is refused")
+    void aSiteThatWasGreetedWhileItWaitedForADiskIsAnchoredAgainAfterwards() throws Exception {
+        world.lender1.timesItsDisk = true;
+        world.restart(world.lender1);
+        world.advance(5);
+        try (var _ = world.lender1.evaluator.diskWatch().begin()) {
+            world.cut(LENDER);
+            world.advance(15);
+            world.heal(LENDER);
+            world.advance(10);
+            assertThat(world.hub().health().getFirst().reachable()).isFalse();
+        }
+        long written = world.lender1.log.head().seq();
+
+        world.advance(5);
+
+        assertThat(world.hub().health().getFirst().anchor().orElseThrow().seq()).isGreaterThanOrEqualTo(written);
+    }
+
+    @Test
+    void aNewLeaderFindsTheValuesThatTheLastOneKept() throws Exception {
+        RowExpr carried = Questions.X.select(0).times(Matrix.scalar(1));
+        Federation first = world.open("job", LOANS);
+        world.ask(first, Questions.sums(carried.kept(), carried));
+        Resumption stored = new Resumption(1, Set.of(LOANS), first.versions(), first.traffic());
+        world.kill(FIRST);
+        world.hub(SECOND).lead(2, List.of(Questions.attempt("job")));
+
+        Federation second = world.finish(
+                world.begin(() -> world.hub(SECOND).resume(Questions.attempt("job"), Questions.SUBMISSION, stored)));
+
+        assertThat(world.ask(second, Questions.sums(carried.recalled(), carried)))
+                .containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void anAttemptThatHadPinnedNothingIsCarriedOnAtTheCurrentVersions() throws Exception {
+        Resumption unpinned = new Resumption(1, Set.of(LOANS), Map.of(), new Federation.Traffic(0, 0, 0));
+
+        Federation job = world.finish(
+                world.begin(() -> world.hub().resume(Questions.attempt("job"), Questions.SUBMISSION, unpinned)));
+
+        assertThat(world.ask(job, scoreOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
+    @Test
     void aPausedCoordinatorCostsAJobAtMostANewAttempt() throws Exception {
         Federation job = world.open("job", LOANS);
         world.lender1.publish(LOANS, 1);
@@ -85,21 +152,22 @@ class KnownOutageFaultsTest {
     }
 
     @Test
-    @KnownIssue("H8: a restarted site does not pin a version again until the job sends it a step")
-    void aSiteThatRestartsWhileAJobWorksElsewhereCostsItAtMostANewAttempt() throws Exception {
+    void aSiteThatRestartsWhileAJobWorksElsewherePinsItsVersionAgain() throws Exception {
         Federation job = world.open("job", LOANS);
         world.lender1.publish(LOANS, 1);
 
         // A test's site has no grace after a start, which in a real one is three minutes.
         world.restart(world.lender1);
         world.advance(200);
-        world.lender1.versionsAfterUpkeep();
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
 
-        assertCostsAtMostANewAttempt(job);
+        assertThat(world.ask(job, scoreOf(LOANS))).containsExactly(SUM, SUM);
+        job.close();
+        world.advance(0);
+        assertThat(world.lender1.versionsAfterUpkeep()).isOne();
     }
 
     @Test
-    @KnownIssue("H9: a new leader holds the time in which it was itself cut off against every site")
     void aSiteMayPauseFor20SecondsAfterTheCoordinatorsWereCutOff() {
         world.cut(FIRST);
         world.cut(SECOND);
@@ -114,7 +182,6 @@ class KnownOutageFaultsTest {
     }
 
     @Test
-    @KnownIssue("H9: the time without a leader is added to a site's short silence before it")
     void twoShortPausesOfASiteDoNotAddUpWithTheCoordinatorsAbsenceBetweenThem() {
         world.setPaused(LENDER, true);
         world.advance(15);
@@ -127,6 +194,21 @@ class KnownOutageFaultsTest {
         world.hub().lead(2);
 
         assertOutlastsThePause(world.opening(FIRST, "job", LOANS));
+    }
+
+    @Test
+    void aFollowerThatListenedKeepsTheDeadlineThroughALongTimeWithoutALeader() {
+        world.cut(LENDER);
+        world.advance(10);
+        world.kill(FIRST);
+        world.advance(100);
+        world.hub(SECOND).lead(2);
+        Future<?> opening = world.opening(SECOND, "job", LOANS);
+
+        world.advance(10);
+        assertThat(opening).isNotDone();
+        world.advance(10);
+        assertThat(opening).isDone();
     }
 
     private void assertOutlastsThePause(Future<?> opening) {

@@ -1,0 +1,58 @@
+package org.larkspur.coordinator.recovery;
+
+import org.larkspur.protocol.Wire.RecoveryPiece;
+
+/**
+ * Which of an attempt's lost leaders are held against it. Nobody can record why a leader died, so the count is raised
+ * beforehand. The first two leaders since the last stored reply count whatever happens. From then on the attempt is
+ * watched: a leader counts only while the attempt computes what no leader has survived, and not while it waits for the
+ * sites or replays. It is guarded by the lock of its {@link RecoveryLog}.
+ */
+final class LostLeaders {
+    private static final int COUNTED_UNWATCHED = 2;
+
+    private int earlier;
+    private int unfinishedReplays;
+    private boolean watched;
+    private boolean computing;
+    private boolean writtenAsComputing;
+
+    /** For a new attempt. */
+    LostLeaders() {}
+
+    LostLeaders(RecoveryPiece.State last) {
+        watched = last.getIdleResumptions() >= COUNTED_UNWATCHED;
+        earlier = last.getIdleResumptions() + (watched ? 0 : 1);
+        unfinishedReplays = last.getUnfinishedReplays() + 1;
+    }
+
+    /** With this leader, if it would count. */
+    int count() {
+        return earlier + (watched && computing ? 1 : 0);
+    }
+
+    int unfinishedReplays() {
+        return unfinishedReplays;
+    }
+
+    /** @return whether a piece must be stored before the attempt goes on */
+    boolean computes() {
+        unfinishedReplays = 0;
+        computing = true;
+        return watched && !writtenAsComputing;
+    }
+
+    void waits() {
+        computing = false;
+    }
+
+    void replyStored() {
+        earlier = 0;
+        watched = false;
+    }
+
+    void writeTo(RecoveryPiece.State.Builder state) {
+        state.setIdleResumptions(count()).setUnfinishedReplays(unfinishedReplays);
+        writtenAsComputing = computing;
+    }
+}
