@@ -111,7 +111,7 @@ class LostWorkersTest {
     @Test
     void aWorkerWhoseDiskDoesNotAnswerIsLeftOutUntilItDoes() throws IOException {
         try (var _ = site.diskOf(1).begin()) {
-            site.pass(Duration.ofSeconds(14));
+            site.pass(Duration.ofSeconds(59));
             assertThat(workerGauges().ready()).isEqualTo(3);
             site.pass(Duration.ofSeconds(4));
             assertThat(workerGauges().ready()).isEqualTo(2);

@@ -134,13 +134,20 @@ public record SiteNode(
                 GRACE);
     }
 
-    /** Why the boundary log or a disk lets nothing leave, if it does not. */
-    Optional<String> logFault() {
-        if (gateway.logRolledBack()) {
-            return Optional.of("boundary log rolled back");
-        }
+    /** Why the site can answer no job, if it cannot. */
+    Optional<String> fault() {
+        // First, since the other checks may themselves wait for that disk.
         if (log.diskWatch().hasWaited(STALL) || evaluator.diskWatch().hasWaited(STALL)) {
             return Optional.of("a disk does not answer");
+        }
+        return logFault()
+                .or(() -> store.intact() ? Optional.empty() : Optional.of("store damaged"))
+                .or(gateway::fault);
+    }
+
+    private Optional<String> logFault() {
+        if (gateway.logRolledBack()) {
+            return Optional.of("boundary log rolled back");
         }
         return log.failing() ? Optional.of("boundary log unwritable") : Optional.empty();
     }

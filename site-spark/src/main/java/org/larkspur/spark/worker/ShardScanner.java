@@ -45,7 +45,8 @@ import org.slf4j.LoggerFactory;
 public final class ShardScanner implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardScanner.class);
     private static final Duration HEARTBEAT = Duration.ofMillis(250);
-    private static final Duration STALL = Duration.ofSeconds(15);
+    /** Far beyond what an overloaded disk takes for one block, since leaving costs the jobs their kept values. */
+    private static final Duration STALL = Duration.ofSeconds(60);
     /** One may fail because the gateway has just let a version go. */
     private static final int REFILLS_BEFORE_FAILING = 3;
 
@@ -113,7 +114,10 @@ public final class ShardScanner implements AutoCloseable {
         FatalErrors.essential("refill").start(() -> repeat(this::refill));
     }
 
-    /** Tells the gateway how things stand, and frees the values of attempts that are over. A worker whose disk has stalled says nothing, and so is left out like one that hangs. */
+    /**
+     * Tells the gateway how things stand, and frees the values of attempts that are over. A worker whose disk has
+     * stalled says nothing, and so is left out like one that hangs.
+     */
     public void heartbeat() throws IOException {
         if (memory.diskWatch().hasWaited(STALL)) {
             return;

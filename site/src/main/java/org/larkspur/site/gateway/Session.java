@@ -49,6 +49,7 @@ final class Session {
     private final List<LinkListener> listeners = new ArrayList<>();
     private final OlderAnnouncements<CatalogAnnouncement> older = new OlderAnnouncements<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
+    private volatile boolean admitted;
 
     Session(
             String coordinator,
@@ -72,6 +73,11 @@ final class Session {
         LinkListener listener = new LinkListener(kind);
         listeners.add(listener);
         return listener;
+    }
+
+    /** Whether the coordinator has taken the site's call, and is still heard. */
+    boolean isLive() {
+        return admitted && !isOver();
     }
 
     boolean isOver() {
@@ -121,6 +127,7 @@ final class Session {
             }
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
+        admitted = true;
         announce();
         heartbeats.answer(beat, attempts.fence());
     }
@@ -216,7 +223,11 @@ final class Session {
         public void received(ByteString message) {
             bytesArrived();
             if (kind == LinkKind.MAIN && !outbox.isClosed()) {
-                handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
+                try {
+                    handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
+                } catch (Fence.NotStored _) {
+                    close();
+                }
             }
         }
 

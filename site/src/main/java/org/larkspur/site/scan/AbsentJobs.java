@@ -21,7 +21,10 @@ final class AbsentJobs {
         lastPassEnded.put(attempt, new LastPass(now, urgent));
     }
 
-    /** Those that might come back to a pass of one class. A short job is not held up for long loops, nor an urgent pass for jobs that have left those behind. */
+    /**
+     * Those that might come back to a pass of one class. A short job is not held up for long loops, nor an urgent pass
+     * for jobs that are no longer urgent.
+     */
     int count(ServiceClass service, boolean urgent, long now) {
         lastPassEnded
                 .entrySet()
