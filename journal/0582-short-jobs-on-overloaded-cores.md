@@ -10,5 +10,6 @@ and young jobs, with their vectors to rebuild, beside the short ones.
 was urgent. Values and counts of steps outlive a leader ([0581](0581-leaders-that-a-job-did-not-kill.md)). A young job's rebuild is urgent, unless it is heavy.
 
 **Test.** `SharedScanTest` has one for each rule. They show the scheduling, and not the deadline, which only `outages --size stand-in-slowly` can.
+That run had not been made when this was written.
 
 **Cost.** More passes in a burst: 0410 saw 73 for about 50 with the first cure alone. That was not measured again.

@@ -95,7 +95,8 @@ def _may_have_lost_its_version(record: Record, order: Order) -> bool:
     for fault in record.faults:
         if fault.disk == "replaced" and fault.node in order.result["versions"] and order.met(fault):
             held = [each for each in record.publications if each.site == fault.node and each.ordered < fault.ordered]
-            if order.placed < held[-1].served and order.result["versions"][fault.node] == held[-1].version:
+            lost = {each.version for each in held[:-1]} - {held[-1].version}
+            if order.placed < held[-1].served and order.result["versions"][fault.node] not in lost:
                 return True
     return False
 

@@ -47,7 +47,6 @@ public record SiteNode(
     /** Longer than the 120 s for which a job waits for a site. */
     private static final Duration GRACE = Duration.ofMinutes(3);
 
-    private static final Duration STALL = Duration.ofSeconds(30);
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
     /** Checks all of a lender of 480 GB in eight hours, for about a thousandth of a core. */
     private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
@@ -136,11 +135,9 @@ public record SiteNode(
 
     /** Why the site can answer no job, if it cannot. */
     Optional<String> fault() {
-        // First, since the other checks may themselves wait for that disk.
-        if (log.diskWatch().hasWaited(STALL) || evaluator.diskWatch().hasWaited(STALL)) {
-            return Optional.of("a disk does not answer");
-        }
-        return logFault()
+        // The disks come first, since the other checks may themselves wait for one.
+        return gateway.diskFault()
+                .or(this::logFault)
                 .or(() -> store.intact() ? Optional.empty() : Optional.of("store damaged"))
                 .or(gateway::fault);
     }

@@ -11,8 +11,11 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -33,6 +36,7 @@ import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.federation.Resumption;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -75,6 +79,7 @@ class PassingFaultsTest {
             Future<?> step = world.asking(job, scoreOf(LOANS));
             world.advance(120);
             assertThat(step).isNotDone();
+            assertThat(world.lender1.fault()).contains("a disk does not answer");
             assertThat(world.ask(world.open("elsewhere", BUREAU), scoreOf(BUREAU)))
                     .containsExactly(SUM);
             world.advance(12);
@@ -89,7 +94,32 @@ class PassingFaultsTest {
 
         world.until(() -> world.lender1.evaluator.gauges().consumers() == 0);
         world.advance(3);
+        assertThat(world.lender1.fault()).isEmpty();
         assertThat(world.ask(world.open("later", LOANS), scoreOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void aDiskOnWhichSomeCallIsAlwaysOverdueIsSlowAndNotStalled() throws Exception {
+        world.lender1.timesItsDisk = true;
+        world.restart(world.lender1);
+        world.advance(1);
+        DiskWatch disk = world.lender1.evaluator.diskWatch();
+        Queue<DiskWatch.Call> calls = new ArrayDeque<>();
+
+        // A call begins every 20 s, and takes 80.
+        for (int seconds = 0; seconds < 300; seconds += 20) {
+            if (calls.size() == 4) {
+                calls.remove().close();
+            }
+            calls.add(disk.begin());
+            world.advance(20);
+            if (seconds >= 80) {
+                assertThat(world.hub().health().getFirst().silence()).isLessThan(Duration.ofSeconds(20));
+                assertThat(world.lender1.fault()).isEmpty();
+            }
+        }
+
+        assertThat(world.ask(world.open("job", LOANS), scoreOf(LOANS))).containsExactly(SUM, SUM);
     }
 
     @Test

@@ -99,7 +99,7 @@ final class TestSite implements AutoCloseable {
     }
 
     Optional<String> fault() {
-        return gateway.fault();
+        return gateway.diskFault().or(gateway::fault);
     }
 
     int versionsAfterUpkeep() {

@@ -76,6 +76,11 @@ public final class Gateway implements AutoCloseable {
         return status.rolledBack();
     }
 
+    /** Whether a disk has stopped answering. This touches no disk, and takes no lock. */
+    public Optional<String> diskFault() {
+        return status.hasStalledDisk() ? Optional.of("a disk does not answer") : Optional.empty();
+    }
+
     /** Why no job can reach the site, if none can. */
     public Optional<String> fault() {
         if (attempts.fenceFailing()) {

@@ -19,6 +19,7 @@ final class SiteStatus {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStatus.class);
 
     private static final Duration SLOW_DISK = Duration.ofSeconds(5);
+    private static final Duration STALLED_DISK = Duration.ofSeconds(30);
 
     private final SiteStore store;
     private final BoundaryLog log;
@@ -60,6 +61,10 @@ final class SiteStatus {
      */
     boolean waitsForADisk() {
         return evaluator.diskWatch().hasWaited(SLOW_DISK);
+    }
+
+    boolean hasStalledDisk() {
+        return log.diskWatch().hasWaited(STALLED_DISK) || evaluator.diskWatch().hasWaited(STALLED_DISK);
     }
 
     boolean rolledBack() {

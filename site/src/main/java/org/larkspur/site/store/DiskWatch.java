@@ -53,6 +53,7 @@ public final class DiskWatch {
     /** It waits for no lock, since any may be held by a thread that is stuck. */
     public boolean hasWaited(Duration time) {
         long now = nanos.getAsLong();
-        return now - oldestReturned >= time.toNanos() && calls.stream().anyMatch(call -> now - call.began >= time.toNanos());
+        return now - oldestReturned >= time.toNanos()
+                && calls.stream().anyMatch(call -> now - call.began >= time.toNanos());
     }
 }
