@@ -334,7 +334,13 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0573](0573-evidence-by-threshold.md) | H3: column means by segment killed a site |
 | [0574](0574-a-catalog-has-a-limit.md) | A site's catalog has a limit |
 | [0575](0575-a-new-site-holds-nothing-until-it-speaks.md) | A new site holds nothing until it speaks |
+| [0576](0576-a-disk-that-stops-answering.md) | A disk that stops answering |
 | [0577](0577-a-candidate-that-never-asks-again.md) | H7: a coordinator that failed to store its vote never stood again |
+| [0578](0578-a-pinned-version-is-claimed.md) | A running job claims its version |
+| [0579](0579-only-observed-silence-counts.md) | Only silence that somebody listened to counts |
+| [0580](0580-restarts-use-up-no-replays.md) | Restarts use up no replays |
+| [0581](0581-leaders-that-a-job-did-not-kill.md) | Leaders that a job did not kill |
+| [0582](0582-short-jobs-on-overloaded-cores.md) | Short jobs on overloaded cores |
 | [0583](0583-one-outage-for-each-pair-of-sites.md) | One outage for each pair of sites |
 | [0584](0584-an-outage-begins-when-the-peer-was-last-heard.md) | An outage begins when the peer was last heard |
 | [0585](0585-keep-alives-between-sites.md) | Keep-alives between sites |

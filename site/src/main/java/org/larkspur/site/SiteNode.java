@@ -147,7 +147,9 @@ public record SiteNode(
 
     /** Why the site can answer no job, if it cannot. */
     Optional<String> fault() {
-        return logFault()
+        // The disks come first, since the other checks may themselves wait for one.
+        return gateway.diskFault()
+                .or(this::logFault)
                 .or(() -> store.intact() ? Optional.empty() : Optional.of("store damaged"))
                 .or(gateway::fault);
     }

@@ -24,6 +24,7 @@ import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.PassResult;
@@ -31,6 +32,7 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -49,6 +51,9 @@ final class TestSite implements AutoCloseable {
 
     /** No pass ends before this does. */
     volatile CompletableFuture<Void> scansUntil = CompletableFuture.completedFuture(null);
+
+    /** From its next start. Otherwise a real read might seem to last while the test runs the clock. */
+    boolean timesItsDisk;
 
     private final DatasetName dataset;
     private Gateway gateway;
@@ -81,8 +86,12 @@ final class TestSite implements AutoCloseable {
                 ? SiteStore.open(settings, sourceFolder())
                 : SiteStore.open(settings, Map.of(dataset, rows(0)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
+        Path spill = root.resolve("spill");
+        DiskWatch disks = new DiskWatch(timesItsDisk ? scheduler::nanos : () -> 0);
         evaluator = new Evaluator(
-                1, new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), root.resolve("spill")), HeldScan::new);
+                1,
+                new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), spill, SpillDisk.of(spill, 1), disks),
+                HeldScan::new);
         PolicyFile policy = new PolicyFile(policyFile());
         gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), scheduler);
         gateway.dial(dialer, coordinators);
@@ -101,7 +110,7 @@ final class TestSite implements AutoCloseable {
     }
 
     Optional<String> fault() {
-        return gateway.fault();
+        return gateway.diskFault().or(gateway::fault);
     }
 
     int versionsAfterUpkeep() {
