@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
@@ -37,6 +38,7 @@ import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.scan.SharedScan;
 import org.larkspur.site.scan.WorkerGauges;
+import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Snapshot;
 
 /** A site's executor: it runs the steps of all attempts in one shared scan, and returns only what the gate has judged. */
@@ -95,7 +97,9 @@ public final class Evaluator implements AutoCloseable {
                 .handle((_, failure) -> {
                     Set<KeptName> cleared = new HashSet<>();
                     for (int i = 0; i < verdicts.length; i++) {
-                        if (verdicts[i] == null) {
+                        // What is cleared but was not checked would pass for confirmed.
+                        if (verdicts[i] == null
+                                || (failure != null && !work.checks().isEmpty())) {
                             verdicts[i] = Declined.verdictOf(failure);
                         } else if (verdicts[i] instanceof Cleared) {
                             cleared.addAll(inspections.get(i).keeps());
@@ -105,6 +109,7 @@ public final class Evaluator implements AutoCloseable {
                     if (request.cancelled() || closed) {
                         throw new CancellationException();
                     }
+                    kept.setRebuilding(Stream.of(verdicts).anyMatch(Verdict.Forgotten.class::isInstance));
                     return List.of(verdicts);
                 });
     }
@@ -199,6 +204,11 @@ public final class Evaluator implements AutoCloseable {
         }
     }
 
+    /** Cancels the attempt's steps, and leaves its kept values for its next leader. */
+    public void supersedeSteps(AttemptId attempt) {
+        Optional.ofNullable(attempts.get(attempt)).ifPresent(KeptValues::supersedeSteps);
+    }
+
     /** A request that keeps and recalls nothing. */
     public Request request(AttemptId attempt, AnalystId analyst, Snapshot snapshot, Rules rules) {
         KeptValues none = new KeptValues(memory);
@@ -213,6 +223,10 @@ public final class Evaluator implements AutoCloseable {
     /** See {@link SharedScan#roomForCursors}. */
     public Optional<Runnable> roomForCursors(long bytes) {
         return scan.roomForCursors(bytes);
+    }
+
+    public DiskWatch diskWatch() {
+        return memory.diskWatch();
     }
 
     public WorkerGauges workerGauges() {

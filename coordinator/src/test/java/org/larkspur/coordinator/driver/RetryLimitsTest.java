@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.coordinator.driver.MemoryConsortium.lender;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Catalog;
@@ -37,11 +39,11 @@ import org.larkspur.planner.Question;
 import org.larkspur.planner.kept.KeptValueTracker;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.MaterializationPolicy;
+import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.WorkEncoder;
-import org.larkspur.testing.KnownIssue;
 
-/** Faults that should cost a job only time. */
-class KnownDriverFaultsTest {
+/** The limits on trying again count only what the job itself may have caused. */
+class RetryLimitsTest {
     private static final List<SiteId> SITES = List.of(lender(0), lender(1), lender(2));
     private static final String CARRIED = """
             v = X[, 1]; B = matrix(0, 4, 1)
@@ -56,8 +58,25 @@ class KnownDriverFaultsTest {
     private final Scripts scripts = new Scripts(consortium, "X = read('X')\n");
 
     @Test
-    @KnownIssue("H10: the third site to restart uses up the replays, and the whole recipe is too large to send")
     void aLongRecipeSurvivesARollingRestart() {
+        assertThatCode(() -> askForALongRecipe(new RestartingSites(SITES, true)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aLongRecipeSurvivesASiteThatRestartsDuringEveryRebuild() {
+        assertThatCode(() -> askForALongRecipe(new RestartingSites(Collections.nCopies(22, lender(0)), true)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aSiteThatCannotKeepALongRecipesValuesFailsItByName() {
+        assertThatThrownBy(() -> askForALongRecipe(new RestartingSites(Collections.nCopies(22, lender(0)), false)))
+                .isInstanceOf(LarkspurException.class)
+                .hasMessageContaining(lender(0) + " kept losing");
+    }
+
+    private static void askForALongRecipe(Federation sites) throws InterruptedException {
         DatasetName wide = new DatasetName("wide");
         RowExpr rows = RowExpr.source(wide, 2048);
         KeptValueTracker keeping = new KeptValueTracker();
@@ -76,13 +95,12 @@ class KnownDriverFaultsTest {
                     .getFirst();
         }
         Fragment marked = asSent;
-        RoundTrip trip = new RoundTrip(List.of(new Question(last, SITES, null)), new RestartingSites(), keeping);
+        RoundTrip trip = new RoundTrip(List.of(new Question(last, SITES, null)), sites, keeping);
 
-        assertThatCode(() -> trip.make(_ -> marked)).doesNotThrowAnyException();
+        trip.make(_ -> marked);
     }
 
     @Test
-    @KnownIssue("H11: a leader that dies while the sites rebuild a vector counts against the job")
     void leadersThatDieWhileTheJobWaitsForTheSitesAreNotHeldAgainstIt() {
         List<byte[]> pieces = new ArrayList<>();
         loseTheLeader(new RecoveryLog(), 20, pieces);
@@ -96,6 +114,64 @@ class KnownDriverFaultsTest {
                 .isLessThanOrEqualTo(JobLimits.STANDARD.attempts());
     }
 
+    @Test
+    void everyLeaderIsHeldAgainstAJobThatKillsItAsSoonAsAReplyComes() {
+        List<byte[]> pieces = new ArrayList<>();
+        loseTheLeader(new RecoveryLog(), 20, pieces);
+
+        for (int leader = 1; leader <= 5; leader++) {
+            RecoveryLog log = resumed(pieces);
+            int before = pieces.size();
+            log.storeIn(() -> {
+                log.takePiece(false).ifPresent(pieces::add);
+                if (pieces.size() > before + 1) {
+                    throw new LeaderLost();
+                }
+            });
+            consortium.beforeEachTrip = () -> {
+                log.takePiece(false).ifPresent(pieces::add);
+                if (consortium.roundTrips > 5) {
+                    throw new LeaderLost();
+                }
+            };
+            assertLosesTheLeader(log);
+        }
+
+        assertThat(resumed(pieces).idleResumptions()).isEqualTo(5);
+    }
+
+    @Test
+    void leadersThatDieDuringTheReplayAreCountedApart() {
+        List<byte[]> pieces = new ArrayList<>();
+        loseTheLeader(new RecoveryLog(), 20, pieces);
+        for (int leader = 1; leader < 30; leader++) {
+            resumed(pieces);
+        }
+
+        RecoveryLog last = resumed(pieces);
+        assertThat(last.idleResumptions()).isEqualTo(2);
+        assertThat(last.unfinishedReplays()).isEqualTo(30);
+        loseTheLeader(last, 0, pieces);
+        assertThat(resumed(pieces).unfinishedReplays()).isOne();
+    }
+
+    @Test
+    void anAttemptThatWaitsToPinCanBeCarriedOnAndStoresItsPinsBeforeItsFirstStep() throws IOException {
+        RecoveryLog first = new RecoveryLog();
+        first.recordBeforePinning();
+        List<byte[]> pieces = new ArrayList<>(List.of(first.takePiece(true).orElseThrow()));
+        RecoveryLog second = resumed(pieces);
+        second.storeIn(() -> second.takePiece(true).ifPresent(pieces::add));
+        consortium.beforeEachTrip = () -> {
+            throw new LeaderLost();
+        };
+
+        assertLosesTheLeader(second);
+
+        assertThat(Wire.RecoveryPiece.parseFrom(pieces.getLast()).getState().getUnpinned())
+                .isFalse();
+    }
+
     private void loseTheLeader(RecoveryLog log, int afterTrips, List<byte[]> pieces) {
         consortium.beforeEachTrip = () -> {
             log.takePiece(true).ifPresent(pieces::add);
@@ -103,6 +179,10 @@ class KnownDriverFaultsTest {
                 throw new LeaderLost();
             }
         };
+        assertLosesTheLeader(log);
+    }
+
+    private void assertLosesTheLeader(RecoveryLog log) {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         assertThatThrownBy(() -> new Driver(consortium).run(attempt, scripts.submission(CARRIED), Scripts.STEPPED, log))
                 .isInstanceOf(LeaderLost.class);
@@ -116,12 +196,27 @@ class KnownDriverFaultsTest {
 
     /** Each time that all the sites are asked, the next one has restarted. Steps are encoded as for the wire. */
     private static final class RestartingSites implements Federation {
-        private final Queue<SiteId> yetToRestart = new ArrayDeque<>(SITES);
+        private final Queue<SiteId> yetToRestart;
+        private final boolean linksBreak;
+        private final Map<SiteId, Long> sessions = new HashMap<>();
+
+        RestartingSites(List<SiteId> inTurn, boolean linksBreak) {
+            this.yetToRestart = new ArrayDeque<>(inTurn);
+            this.linksBreak = linksBreak;
+        }
+
+        @Override
+        public long sessionsOf(SiteId site) {
+            return sessions.getOrDefault(site, 0L);
+        }
 
         @Override
         public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) {
             var _ = new WorkEncoder().encode(work);
             SiteId restarted = work.size() == SITES.size() ? yetToRestart.poll() : null;
+            if (restarted != null && linksBreak) {
+                sessions.merge(restarted, 1L, Long::sum);
+            }
             Map<SiteId, List<Answer>> answers = new HashMap<>();
             work.forEach((site, own) -> answers.put(
                     site,
