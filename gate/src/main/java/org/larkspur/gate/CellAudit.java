@@ -57,12 +57,21 @@ final class CellAudit {
         for (int strip = 0; strip < strips.length; strip++) {
             if (doubtfulLanes[strip] != 0) {
                 if (strips[strip] == null) {
-                    strips[strip] = new StripTally();
+                    strips[strip] = newTally(strip);
                 }
                 strips[strip].add(right, strip * LANES, rightPivots, rows, factors, count);
                 settle(strip, rowsSeen);
             }
         }
+    }
+
+    private StripTally newTally(int strip) {
+        return new StripTally(lane -> {
+            int other = strip * LANES + lane;
+            return other < sums.cells().cols()
+                    ? TallyRules.capFor(sums.peak(col, pivot, other, rightPivots[other]))
+                    : 0;
+        });
     }
 
     private void settle(int strip, long rowsSeen) {
@@ -72,7 +81,7 @@ final class CellAudit {
             TermSummary seen = strips[strip].tally(lane);
             double peak = sums.peak(col, pivot, other, rightPivots[other]);
             double leastMass = Math.abs(sums.about(col, pivot, other, rightPivots[other]));
-            if (rules.surelyVaries(seen, rowsSeen) && TallyRules.surelySpread(seen, 2 * peak, leastMass)) {
+            if (rules.surelyVaries(seen, rowsSeen) && rules.surelySpread(seen, 2 * peak, peak, leastMass)) {
                 doubtfulLanes[strip] &= ~(1 << lane);
                 doubtful--;
             }

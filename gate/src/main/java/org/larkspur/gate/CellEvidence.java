@@ -6,9 +6,10 @@ import org.larkspur.kernels.scan.Magnitudes;
 
 /** One cell's sum, and all that the rules ask about its terms, counted exactly. */
 public final class CellEvidence {
-    private static final int BYTES_BESIDE_VARIETY = 192;
+    private static final int BYTES_BESIDE_VARIETY = 240;
 
     private final Variety variety;
+    private final LargestTerms leading;
     private final Magnitudes tile = new Magnitudes();
     private final CompensatedSum sum = new CompensatedSum();
     private long contributing;
@@ -22,22 +23,24 @@ public final class CellEvidence {
 
     public CellEvidence(int threshold) {
         variety = new Variety(threshold);
+        leading = new LargestTerms(Math.max(2, threshold - 1));
     }
 
     /** The most heap that one takes. */
     public static long mostBytes(Rules rules) {
-        return BYTES_BESIDE_VARIETY + Variety.mostBytes(rules);
+        return BYTES_BESIDE_VARIETY + Variety.mostBytes(rules) + (long) Double.BYTES * rules.leadingRows();
     }
 
     /** Adds the first {@code count} terms, and returns their plain sum. */
     public double add(double[] terms, int count) {
         variety.add(terms, 0, 1, count);
-        tile.measure(terms, count, second);
+        tile.measure(terms, count, leading.least());
         sum.add(tile.sum());
         contributing += count - tile.zeros();
         solid += count - tile.faint();
         if (Double.isFinite(tile.mass())) {
             mass += tile.mass();
+            leading.addToRest(tile.notable() > 0 ? 0 : tile.mass());
             for (int i = 0; i < count && tile.notable() > 0; i++) {
                 rank(Math.abs(terms[i]));
             }
@@ -63,6 +66,11 @@ public final class CellEvidence {
     }
 
     private void rank(double magnitude) {
+        leading.add(magnitude);
+        rankAmongTwo(magnitude);
+    }
+
+    private void rankAmongTwo(double magnitude) {
         if (magnitude > second) {
             second = Math.min(magnitude, largest);
             largest = Math.max(magnitude, largest);
@@ -79,8 +87,9 @@ public final class CellEvidence {
         positiveInfinities += other.positiveInfinities;
         negativeInfinities += other.negativeInfinities;
         mass += other.mass;
-        rank(other.largest);
-        rank(other.second);
+        leading.merge(other.leading);
+        rankAmongTwo(other.largest);
+        rankAmongTwo(other.second);
     }
 
     /** The rows whose term is not zero. */
@@ -95,6 +104,16 @@ public final class CellEvidence {
 
     public double twoLargest() {
         return largest + second;
+    }
+
+    /** The {@link Rules#leadingRows} largest magnitudes, added together. */
+    double leading() {
+        return leading.sum();
+    }
+
+    /** The sum of the other finite magnitudes. */
+    double rest() {
+        return leading.rest();
     }
 
     public Variety variety() {

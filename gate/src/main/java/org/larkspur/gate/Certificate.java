@@ -2,6 +2,7 @@ package org.larkspur.gate;
 
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.Lanes;
+import org.larkspur.kernels.scan.MagnitudeSums;
 import org.larkspur.kernels.scan.RunningSums;
 
 /**
@@ -16,7 +17,8 @@ import org.larkspur.kernels.scan.RunningSums;
  * <ul>
  *   <li>Rule 3: each row in which both factors are solid contributes, and so does one row of each batch whose sum is not zero.
  *   <li>Rule 4: no term exceeds the column's largest magnitude times its weight, and the terms' magnitudes add up to at
- *       least those of the batches' sums.
+ *       least those of the batches' sums. The 49 largest terms lie in at most 49 batches, or 49 rows of a sample, so the
+ *       other batches or rows bound the rest.
  *   <li>Rule 5: of two unequal terms, at least one is not the commonest value. So enough such pairs show variety.
  * </ul>
  */
@@ -38,6 +40,7 @@ public final class Certificate {
     private final StackedEvidence stack;
     private final PanelColumns columns;
     private final CellEvidence weights;
+    private final double leadingWeights;
     private final long rows;
 
     public Certificate(Rules rules, SideEvidence side, StackedEvidence stack) {
@@ -50,6 +53,7 @@ public final class Certificate {
         this.stack = stack;
         this.columns = stack.columns();
         this.weights = stack.weights();
+        this.leadingWeights = weights.leading();
         this.rows = stack.rows();
     }
 
@@ -111,15 +115,15 @@ public final class Certificate {
             return rawProved ? ofConstant(scale * (ranges.least(col) - shift)) : IN_DOUBT;
         }
         RunningSums sums = stack.sums();
-        if (!isUndominated(col, shift, sums.mass(col), margin)) {
+        if (!isUndominated(col, shift, sums.batches(), stack.sample(), margin)) {
             return IN_DOUBT;
         } else if (shift == rawShift) {
             return ofUnshifted(col);
         } else if (margin * Math.abs(shift) * weights.mass() > MOST_CANCELLATION * sums.mass(col)) {
             return IN_DOUBT;
         }
-        boolean rawProved =
-                rawContributing(col) >= rules.threshold() && isUndominated(col, rawShift, sums.rawMass(col), margin);
+        boolean rawProved = rawContributing(col) >= rules.threshold()
+                && isUndominated(col, rawShift, sums.rawBatches(), stack.rawSample(), margin);
         return rawProved && provablyVaried(col) ? rules.threshold() : IN_DOUBT;
     }
 
@@ -162,11 +166,17 @@ public final class Certificate {
         return Math.max(weights.solid() - faint(col), stack.sums().hits(col));
     }
 
-    /** Rule 4: the two largest terms are at most the column's reach times the two largest weights. */
-    private boolean isUndominated(int col, double shift, double batchMass, double margin) {
+    /** Rule 4: the largest terms are at most the column's reach times the largest weights. */
+    private boolean isUndominated(int col, double shift, MagnitudeSums batches, MagnitudeSums sample, double margin) {
         double twoLargest = reach(col, shift) * weights.twoLargest() * (1 + ROUNDING);
         double noise = (reach(col, 0) + Math.abs(shift)) * weights.mass() * ROUNDING;
-        return twoLargest >= Lanes.FAINT && !Rules.dominated(margin * twoLargest, batchMass - noise);
+        double leading = reach(col, shift) * leadingWeights * (1 + ROUNDING);
+        double rest = Math.max(
+                batches.mass(col) - leading,
+                Math.max(batches.massBeyond(col, rules.leadingRows()), sample.massBeyond(col, rules.leadingRows())));
+        return twoLargest >= Lanes.FAINT
+                && !Rules.dominated(margin * twoLargest, batches.mass(col) - noise)
+                && !rules.concentrated(margin * leading, rest - noise, rows);
     }
 
     /** The largest magnitude in the shifted column. */

@@ -1,12 +1,11 @@
 package org.larkspur.gate;
 
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.kernels.gram.TermSummary;
 import org.larkspur.kernels.gram.TermTally;
 
 /**
  * What a column must show besides its cells, since anyone can centre it from the table: that it is not constant on all
- * but a few rows, and that two rows do not make up its variance.
+ * but a few rows, and that a few rows do not make up its variance.
  */
 final class ColumnAudit {
     private final TallyRules rules;
@@ -14,8 +13,8 @@ final class ColumnAudit {
     private final double mean;
     private final double twoLargestSquares;
     private final double leastSquares;
-    private final TermTally values = new TermTally();
-    private final TermTally squares = new TermTally();
+    private final TermTally values = new TermTally(0);
+    private final TermTally squares;
     private long rowsSeen;
     private boolean open;
     private boolean failed;
@@ -26,6 +25,7 @@ final class ColumnAudit {
         this.mean = side.mean(col);
         double reach = side.profile().reach(col, mean);
         this.twoLargestSquares = 2 * weights.peak() * reach * reach;
+        this.squares = new TermTally(TallyRules.capFor(twoLargestSquares / 2));
         this.leastSquares = Math.abs(side.centredSquares(col));
         this.failed = !side.finite(col) || rules.rules().few(side.profile().nonZero(col));
         this.open = !failed && side.rows() > 0 && !side.profile().constant(col);
@@ -41,7 +41,7 @@ final class ColumnAudit {
             }
         }
         open = !(rules.surelyVaries(values.tally(), rowsSeen)
-                && TallyRules.surelySpread(squares.tally(), twoLargestSquares, leastSquares));
+                && rules.surelySpread(squares.tally(), twoLargestSquares, twoLargestSquares / 2, leastSquares));
     }
 
     /** Adds the same audit of other rows. */
@@ -54,8 +54,7 @@ final class ColumnAudit {
 
     /** Every row has been added. */
     void close() {
-        TermSummary all = squares.tally();
-        failed = !rules.varies(values.tally(), rowsSeen) || Rules.dominated(all.twoLargest(), all.mass());
+        failed = !rules.varies(values.tally(), rowsSeen) || !rules.spread(squares.tally());
         open = false;
     }
 

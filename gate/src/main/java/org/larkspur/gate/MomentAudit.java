@@ -74,9 +74,8 @@ public final class MomentAudit {
 
     private void doubtCellsOf(int i, double leftPivot, double[] rightPivots, double[] noPivots) {
         long weighted = sums.left().rows();
-        boolean levelPasses = rules.passes(
-                new TermSummary(weighted, weighted, Math.min(weighted, 2), 0),
-                sums.weights().rows());
+        boolean levelPasses =
+                rules.passes(TermSummary.ofOnes(weighted), sums.weights().rows());
         CellAudit raw = new CellAudit(rules, sums, i, 0, noPivots);
         CellAudit pivoted = new CellAudit(rules, sums, i, leftPivot, rightPivots);
         for (int j = 0; j < rightColumns.size(); j++) {

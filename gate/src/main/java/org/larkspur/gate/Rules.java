@@ -13,6 +13,9 @@ public record Rules(int threshold) {
     /** Rule 4: the share of a cell's magnitude that its two largest terms must stay under. */
     public static final double DOMINANT_SHARE = 0.9;
 
+    /** Rule 4: what the other terms must add up to, as a share of the {@link #leadingRows} largest. */
+    public static final double LEAST_REST = 0x1p-10;
+
     /** Whether so many rows are some, but too few to hide among. */
     public boolean few(long rows) {
         return rows > 0 && rows < threshold;
@@ -22,6 +25,24 @@ public record Rules(int threshold) {
     public static boolean dominated(double twoLargest, double mass) {
         // A mass that has overflowed is only known to be at least the largest double.
         return twoLargest > 0 && !(twoLargest < DOMINANT_SHARE * Math.min(mass, Double.MAX_VALUE));
+    }
+
+    /** The most rows that are still too few. */
+    public int leadingRows() {
+        return threshold - 1;
+    }
+
+    /**
+     * Rule 4: whether the cell is, to three digits, the sum over too few rows. The few smallest terms of an honest cell may
+     * be tiny by chance, so less is asked of a rest that has under a threshold of rows.
+     *
+     * @param leading the {@link #leadingRows} largest magnitudes, added together
+     * @param rest the sum of the other magnitudes
+     * @param contributing the terms that are not zero, or an upper bound
+     */
+    public boolean concentrated(double leading, double rest, long contributing) {
+        double fullness = Math.clamp((double) (contributing - leadingRows()) / threshold, 0, 1);
+        return leading > 0 && !(rest >= LEAST_REST * Math.pow(fullness, 4) * Math.min(leading, Double.MAX_VALUE));
     }
 
     /** Rule 5: a filter takes no rows or enough, and leaves no rows or enough. */
@@ -49,7 +70,9 @@ public record Rules(int threshold) {
                 || few(cell.negativeInfinities())) {
             return Optional.of(Refusal.FEW_ROWS_IN_CELL);
         }
-        return cell.finite() && dominated(cell.twoLargest(), cell.mass())
+        return cell.finite()
+                        && (dominated(cell.twoLargest(), cell.mass())
+                                || concentrated(cell.leading(), cell.rest(), cell.contributing()))
                 ? Optional.of(Refusal.DOMINATED_CELL)
                 : Optional.empty();
     }

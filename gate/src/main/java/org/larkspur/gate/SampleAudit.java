@@ -39,8 +39,12 @@ final class SampleAudit {
         this.leastMass = leastMass;
         this.noPivots = new double[Panel.widthFor(leastMass.length)];
         this.strips = new StripTally[Math.ceilDiv(leastMass.length, LANES)];
-        Arrays.setAll(strips, _ -> new StripTally());
+        Arrays.setAll(strips, strip -> new StripTally(lane -> capOf(strip * LANES + lane)));
         doubtful.set(0, leastMass.length);
+    }
+
+    private double capOf(int cell) {
+        return cell < leastMass.length ? TallyRules.capFor(unseenTwoLargest[cell] / 2) : 0;
     }
 
     /** Adds the terms {@code panel[row, cell] * factors[row]}. No row may be added twice. */
@@ -56,7 +60,11 @@ final class SampleAudit {
         for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit(cell + 1)) {
             TermSummary seen = strips[cell / LANES].tally(cell % LANES);
             if (rules.surelyVaries(seen, rowsSeen)
-                    && TallyRules.surelySpread(seen, seen.twoLargest() + unseenTwoLargest[cell], leastMass[cell])) {
+                    && rules.surelySpread(
+                            seen,
+                            seen.twoLargest() + unseenTwoLargest[cell],
+                            unseenTwoLargest[cell] / 2,
+                            leastMass[cell])) {
                 doubtful.clear(cell);
             }
         }

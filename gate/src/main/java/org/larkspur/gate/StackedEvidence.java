@@ -1,5 +1,7 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
+import org.larkspur.kernels.scan.MagnitudeSums;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RunningSums;
@@ -13,8 +15,8 @@ public final class StackedEvidence {
     /** Shorter batches bound the mass more tightly, and longer ones cost less. */
     private static final int BATCHES_PER_PASS = 128;
 
-    /** The bound grows with the root of this product, so a larger cohort needs fewer batches. */
-    private static final double AMPLE_ROWS_TIMES_BATCHES = 1e6;
+    /** The sample is ample once this share of its mass is known to lie outside its leading terms. */
+    private static final double AMPLE_REST = 0.125;
 
     /** The most rows that are added up plainly, give or take a tile. */
     private static final int LONGEST_BATCH = 2048;
@@ -28,6 +30,11 @@ public final class StackedEvidence {
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
+    private final MagnitudeSums sample;
+
+    /** Null if no column is shifted. */
+    private final MagnitudeSums rawSample;
+
     private volatile boolean paired;
     private long rows;
 
@@ -35,11 +42,19 @@ public final class StackedEvidence {
     public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
         this.rules = rules;
         this.columns = columns;
-        double batches = Math.min(BATCHES_PER_PASS, AMPLE_ROWS_TIMES_BATCHES / (expectedRows + 1));
-        batchLength = (long) Math.min((double) expectedRows / batches, LONGEST_BATCH);
+        batchLength = Math.min(expectedRows / BATCHES_PER_PASS, LONGEST_BATCH);
         sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
+        sample = new MagnitudeSums(columns.shifts());
+        rawSample =
+                Arrays.equals(columns.shifts(), columns.rawShifts()) ? null : new MagnitudeSums(columns.rawShifts());
+    }
+
+    /** The most heap that one takes: eight arrays as long as a row of the panel, and four more for shifted columns. */
+    public static long mostBytes(Rules rules, PanelColumns columns) {
+        long arrays = Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8 : 12;
+        return arrays * columns.shifts().length * Double.BYTES + CellEvidence.mostBytes(rules);
     }
 
     /**
@@ -92,17 +107,22 @@ public final class StackedEvidence {
         }
     }
 
-    /** Looks for unequal terms among rows that it has not been shown before, unless it has found enough. */
+    /** Samples rows that it has not been shown before, and looks for unequal terms, unless it has found enough. */
     public synchronized void pair(RowPanel panel, PanelRows tileRows, double[] tileWeights) {
         if (!paired) {
             UnequalPairs.count(panel, tileRows.list(), tileRows.count(), columns.shifts(), tileWeights, pairs);
-            paired = hasEnoughPairs();
+            sample.addRows(panel, tileRows.list(), tileRows.count(), tileWeights);
+            if (rawSample != null) {
+                rawSample.addRows(panel, tileRows.list(), tileRows.count(), tileWeights);
+            }
+            paired = hasSeenEnough();
         }
     }
 
-    private boolean hasEnoughPairs() {
+    private boolean hasSeenEnough() {
         for (int col : columns.dense()) {
-            if (pairs[col] < rules.threshold()) {
+            if (pairs[col] < rules.threshold()
+                    || sample.massBeyond(col, rules.leadingRows()) < AMPLE_REST * sample.mass(col)) {
                 return false;
             }
         }
@@ -114,6 +134,10 @@ public final class StackedEvidence {
         sums.merge(other.sums);
         weights.merge(other.weights);
         rows += other.rows;
+        sample.merge(other.sample);
+        if (rawSample != null) {
+            rawSample.merge(other.rawSample);
+        }
         for (int col = 0; col < pairs.length; col++) {
             pairs[col] += other.pairs[col];
         }
@@ -129,6 +153,15 @@ public final class StackedEvidence {
 
     RunningSums sums() {
         return sums;
+    }
+
+    /** The terms of the rows that were shown to {@link #pair}. */
+    MagnitudeSums sample() {
+        return sample;
+    }
+
+    MagnitudeSums rawSample() {
+        return rawSample == null ? sample : rawSample;
     }
 
     /** How many disjoint pairs of rows were seen to have unequal terms. */

@@ -15,8 +15,8 @@ public enum Refusal implements Answer {
             "Merge rare categories, widen the cohort, or leave out sparse columns. A few missing cells have the same effect: fill them in with replace(target=X, pattern=NaN, replacement=0)."),
     DOMINATED_CELL(
             ErrorCode.TOO_FEW_ROWS,
-            "one or two rows dominate a cell of this aggregate",
-            "Cap or take the logarithm of heavy-tailed columns."),
+            "a few rows dominate a cell of this aggregate",
+            "Cap or take the logarithm of heavy-tailed columns, and soften steep weights: a row counts only if its term does."),
     NARROW_FILTER(
             ErrorCode.TOO_FEW_ROWS,
             "a row filter takes, or leaves out, only a few rows",

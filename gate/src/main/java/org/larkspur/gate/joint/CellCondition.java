@@ -10,7 +10,7 @@ import org.larkspur.protocol.PeerWire.Outline;
 final class CellCondition {
     static final byte NONE = 0;
 
-    /** The columns surely share rows, and no number of them would rule out that two dominate. */
+    /** The columns surely share rows, and no number of them would rule out that a few dominate. */
     static final byte HOPELESS = 100;
 
     static final byte NO_SHARED_ROWS = 101;
@@ -28,12 +28,32 @@ final class CellCondition {
         }
         long most = Math.min(own.nonZero(), peers.getMostRows());
         for (byte condition = 1; condition < HOPELESS && leastShared(condition, rules, all) <= most; condition++) {
-            long either = own.nonZero() + peers.getMostRows() - leastShared(condition, rules, all);
-            if (theirs.spreads(own, Math.min(all, either))) {
+            long shared = leastShared(condition, rules, all);
+            long both = own.nonZero() + peers.getMostRows();
+            if (theirs.spreads(own, Math.min(all, both - shared)) && hasRest(own, theirs, rules, all, both, shared)) {
                 return condition;
             }
         }
         return own.nonZero() + theirs.nonZero() > all ? HOPELESS : NO_SHARED_ROWS;
+    }
+
+    /**
+     * Rule 4 asks more of the rest as it gains rows, so every overlap from {@code shared} up is tried, a range at a time.
+     *
+     * @param both the two columns' rows that are not zero, added together, or an upper bound
+     */
+    private static boolean hasRest(
+            MagnitudeBound own, MagnitudeBound theirs, Rules rules, long all, long both, long shared) {
+        for (long least = shared; !theirs.hasRest(own, rules, Math.min(all, both - least), all); ) {
+            long next = 2 * least - rules.leadingRows();
+            if (!theirs.hasRest(own, rules, Math.min(all, both - least), next - 1)) {
+                return false;
+            } else if (next > all) {
+                break;
+            }
+            least = next;
+        }
+        return true;
     }
 
     /** The fewest rows that the columns may share, if they share any. */

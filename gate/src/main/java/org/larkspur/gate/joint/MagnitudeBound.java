@@ -1,5 +1,6 @@
 package org.larkspur.gate.joint;
 
+import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 import org.larkspur.gate.Rules;
 
@@ -36,20 +37,36 @@ record MagnitudeBound(double[] heights, long[] rows) {
      * Whether the product with another column meets rules 3 and 4 in whatever order the two columns' rows lie. Sets of
      * a and b rows out of n share at least a + b - n. Applied to the rows that are not zero, that bounds the terms.
      * Applied to each pair of steps, and leaving two rows out, it bounds the mass beyond the two largest terms, which
-     * are themselves at most one each.
+     * are themselves at most one each. Leaving out more bounds the rest beside the leading terms in the same way.
      */
     boolean certifies(MagnitudeBound other, Rules rules, long all) {
-        return nonZero() + other.nonZero() - all >= rules.threshold() && spreads(other, all);
+        return nonZero() + other.nonZero() - all >= rules.threshold()
+                && spreads(other, all)
+                && hasRest(other, rules, all, all);
     }
 
-    /** Rule 4 alone. It is enough that {@code all} bounds the rows in which either column is not zero. */
+    /**
+     * Rule 4 alone, for the two largest terms. It is enough that {@code all} bounds the rows in which either column is not
+     * zero.
+     */
     boolean spreads(MagnitudeBound other, long all) {
+        return massBeyond(2, other, all, rest -> !Rules.dominated(2, 2 + rest));
+    }
+
+    /** The same for the leading terms, in a product that has at most so many. */
+    boolean hasRest(MagnitudeBound other, Rules rules, long all, long mostTerms) {
+        int leading = rules.leadingRows();
+        return massBeyond(leading, other, all, rest -> !rules.concentrated(leading, rest, mostTerms));
+    }
+
+    /** Whether the product's mass without so many largest terms is enough. */
+    private boolean massBeyond(int largest, MagnitudeBound other, long all, DoublePredicate enough) {
         double rest = 0;
         for (int k = 0; k < heights.length - 1; k++) {
-            for (int l = other.heights.length - 2; l >= 0 && rows[k] + other.rows[l] - all > 2; l--) {
-                rest += rise(k) * other.rise(l) * (double) (rows[k] + other.rows[l] - all - 2);
+            for (int l = other.heights.length - 2; l >= 0 && rows[k] + other.rows[l] - all > largest; l--) {
+                rest += rise(k) * other.rise(l) * (double) (rows[k] + other.rows[l] - all - largest);
             }
-            if (!Rules.dominated(2, 2 + rest)) {
+            if (enough.test(rest)) {
                 return true;
             }
         }

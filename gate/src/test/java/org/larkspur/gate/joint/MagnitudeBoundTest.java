@@ -70,6 +70,13 @@ class MagnitudeBoundTest {
     }
 
     @Test
+    void aColumnOfDustAndTwentyRowsIsNotCertified() {
+        double[] dense = column(1000, row -> 1 + row / 1000.0);
+        assertThat(certifies(dense, column(1000, row -> row < 20 ? 1 : 1e-9 * row)))
+                .isFalse();
+    }
+
+    @Test
     void twoIndicatorsAreCertifiedOnlyIfTheyMustShareFiftyRows() {
         assertThat(certifies(indicator(1000, 600), indicator(1000, 450))).isTrue();
         assertThat(certifies(indicator(1000, 600), indicator(1000, 449))).isFalse();

@@ -6,6 +6,7 @@ import static jdk.incubator.vector.VectorOperators.NE;
 import static org.larkspur.kernels.gram.Panel.LANES;
 import static org.larkspur.kernels.gram.Panel.SPECIES;
 
+import java.util.function.IntToDoubleFunction;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorMask;
 
@@ -17,8 +18,16 @@ public final class StripTally {
     private static final int SECOND = 3 * LANES;
     private static final int LEADER = 4 * LANES;
     private static final int LEAD = 5 * LANES;
+    private static final int CAP = 6 * LANES;
+    private static final int CAPPED_MASS = 7 * LANES;
 
-    private final double[] state = new double[6 * LANES];
+    private final double[] state = new double[8 * LANES];
+
+    public StripTally(IntToDoubleFunction capOfLane) {
+        for (int lane = 0; lane < LANES; lane++) {
+            state[CAP + lane] = capOfLane.applyAsDouble(lane);
+        }
+    }
 
     /** Adds {@code factors[k] * (panel[rows[k], col] - pivots[col])}, for k under {@code count} and each lane's column. */
     public void add(Panel panel, int firstCol, double[] pivots, int[] rows, double[] factors, int count) {
@@ -52,6 +61,23 @@ public final class StripTally {
         second.intoArray(state, SECOND);
         leader.intoArray(state, LEADER);
         lead.intoArray(state, LEAD);
+        addCapped(cells, start, pivots, firstCol, rows, factors, count);
+    }
+
+    /** A loop of its own: in a longer one the compiler runs out of room to inline, and boxes the vectors. */
+    private void addCapped(
+            double[] cells, int start, double[] pivots, int firstCol, int[] rows, double[] factors, int count) {
+        DoubleVector pivot = DoubleVector.fromArray(SPECIES, pivots, firstCol);
+        DoubleVector cap = DoubleVector.fromArray(SPECIES, state, CAP);
+        DoubleVector capped = DoubleVector.fromArray(SPECIES, state, CAPPED_MASS);
+        for (int k = 0; k < count; k++) {
+            DoubleVector magnitude = DoubleVector.fromArray(SPECIES, cells, start + rows[k] * Panel.STRIP_WIDTH)
+                    .sub(pivot)
+                    .mul(factors[k])
+                    .abs();
+            capped = capped.add(magnitude.blend(cap, magnitude.compare(GT, cap)));
+        }
+        capped.intoArray(state, CAPPED_MASS);
     }
 
     /** Adds what was counted on other rows, as {@link TermTally#merge} does. */
@@ -59,6 +85,7 @@ public final class StripTally {
         for (int lane = 0; lane < LANES; lane++) {
             state[CONTRIBUTING + lane] += other.state[CONTRIBUTING + lane];
             state[MASS + lane] += other.state[MASS + lane];
+            state[CAPPED_MASS + lane] += other.state[CAPPED_MASS + lane];
             state[SECOND + lane] = Math.max(
                     Math.min(state[LARGEST + lane], other.state[LARGEST + lane]),
                     Math.max(state[SECOND + lane], other.state[SECOND + lane]));
@@ -77,6 +104,9 @@ public final class StripTally {
                 contributing,
                 state[MASS + lane],
                 state[LARGEST + lane] + state[SECOND + lane],
+                state[SECOND + lane],
+                state[CAP + lane],
+                state[CAPPED_MASS + lane],
                 (contributing - (long) state[LEAD + lane]) / 2);
     }
 }

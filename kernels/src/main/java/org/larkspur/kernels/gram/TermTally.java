@@ -5,12 +5,18 @@ package org.larkspur.kernels.gram;
  * Moore's majority vote, where each term either joins the leaders or pairs off with one of them.
  */
 public final class TermTally {
+    private final double cap;
     private long contributing;
+    private double cappedMass;
     private double mass;
     private double largest;
     private double second;
     private double leader;
     private long lead;
+
+    public TermTally(double cap) {
+        this.cap = cap;
+    }
 
     public void add(double term) {
         if (term == 0) {
@@ -19,6 +25,7 @@ public final class TermTally {
         double magnitude = Math.abs(term);
         contributing++;
         mass += magnitude;
+        cappedMass += Math.min(magnitude, cap);
         if (magnitude > second) {
             second = Math.min(magnitude, largest);
             largest = Math.max(magnitude, largest);
@@ -29,10 +36,11 @@ public final class TermTally {
         lead += term == leader ? 1 : -1;
     }
 
-    /** Adds what was counted of other terms. Unequal leaders pair off with each other. */
+    /** Adds what was counted of other terms, under the same cap. Unequal leaders pair off with each other. */
     public void merge(TermTally other) {
         contributing += other.contributing;
         mass += other.mass;
+        cappedMass += other.cappedMass;
         second = Math.max(Math.min(largest, other.largest), Math.max(second, other.second));
         largest = Math.max(largest, other.largest);
         long both = leader == other.leader ? lead + other.lead : Math.abs(lead - other.lead);
@@ -41,6 +49,7 @@ public final class TermTally {
     }
 
     public TermSummary tally() {
-        return new TermSummary(contributing, mass, largest + second, (contributing - lead) / 2);
+        return new TermSummary(
+                contributing, mass, largest + second, second, cap, cappedMass, (contributing - lead) / 2);
     }
 }

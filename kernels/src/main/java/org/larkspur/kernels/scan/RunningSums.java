@@ -14,24 +14,22 @@ import org.larkspur.kernels.dense.CompensatedSum;
  */
 public final class RunningSums {
     private final double[] shifts;
-    private final double[] rawShifts;
     private final boolean twoMasses;
     private final double[] sums;
     private final double[] carries;
-    private final double[] mass;
-    private final double[] rawMass;
+    private final MagnitudeSums batches;
+    private final MagnitudeSums rawBatches;
     private final long[] hits;
 
     /** @param rawShifts a second set of shifts, for which only the mass is wanted */
     public RunningSums(double[] shifts, double[] rawShifts) {
         int stride = shifts.length;
         this.shifts = shifts;
-        this.rawShifts = rawShifts;
         twoMasses = !Arrays.equals(shifts, rawShifts);
         sums = new double[stride];
         carries = new double[stride];
-        mass = new double[stride];
-        rawMass = new double[twoMasses ? stride : 0];
+        batches = new MagnitudeSums(shifts);
+        rawBatches = twoMasses ? new MagnitudeSums(rawShifts) : batches;
         hits = new long[stride];
     }
 
@@ -43,20 +41,12 @@ public final class RunningSums {
      */
     public void closeBatch(double[] batch, double weight) {
         // Short loops: in one long one the compiler runs out of room to inline, and boxes the vectors.
-        addMass(batch, weight, shifts, mass);
+        batches.addBatch(batch, weight);
         if (twoMasses) {
-            addMass(batch, weight, rawShifts, rawMass);
+            rawBatches.addBatch(batch, weight);
         }
         addSums(batch, weight);
         countHitsAndClear(batch);
-    }
-
-    private static void addMass(double[] batch, double weight, double[] shifts, double[] total) {
-        DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
-        for (int col = 0; col < batch.length; col += LANES) {
-            DoubleVector term = at(shifts, col).fma(less, at(batch, col));
-            at(total, col).add(term.abs()).intoArray(total, col);
-        }
     }
 
     private void addSums(double[] batch, double weight) {
@@ -87,10 +77,12 @@ public final class RunningSums {
             double after = sums[col] + other.sums[col];
             carries[col] += other.carries[col] + CompensatedSum.lost(sums[col], other.sums[col], after);
             sums[col] = after;
-            mass[col] += other.mass[col];
             hits[col] += other.hits[col];
         }
-        Arrays.setAll(rawMass, col -> rawMass[col] + other.rawMass[col]);
+        batches.merge(other.batches);
+        if (twoMasses) {
+            rawBatches.merge(other.rawBatches);
+        }
     }
 
     public double sum(int col) {
@@ -98,11 +90,19 @@ public final class RunningSums {
     }
 
     public double mass(int col) {
-        return mass[col];
+        return batches.mass(col);
     }
 
     public double rawMass(int col) {
-        return twoMasses ? rawMass[col] : mass[col];
+        return rawBatches.mass(col);
+    }
+
+    public MagnitudeSums batches() {
+        return batches;
+    }
+
+    public MagnitudeSums rawBatches() {
+        return rawBatches;
     }
 
     /** How many batches had a {@code cell * weight} that is not zero, at least. */

@@ -30,7 +30,7 @@ public class GramBenchmark {
     int cols;
 
     private final int[] everyRow = IntStream.range(0, Panel.ROWS).toArray();
-    private final StripTally tally = new StripTally();
+    private final StripTally tally = new StripTally(_ -> 1);
     private double[][] rows;
     private double[] pivots;
     private double[] sums;

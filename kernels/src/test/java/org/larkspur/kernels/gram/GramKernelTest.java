@@ -70,11 +70,11 @@ class GramKernelTest {
         double[] factors = random.ints(rows.length, -1, 3).asDoubleStream().toArray();
         double[] pivots = random.ints(row.length, 0, 2).asDoubleStream().toArray();
         for (int first = 0; first < 40; first += Panel.LANES) {
-            StripTally strip = new StripTally();
+            StripTally strip = new StripTally(lane -> lane / 4.0);
             strip.add(panel, first, pivots, rows, factors, rows.length);
             strip.add(panel, first, pivots, rows, factors, 10);
             for (int lane = 0; lane < Panel.LANES; lane++) {
-                TermTally twin = new TermTally();
+                TermTally twin = new TermTally(lane / 4.0);
                 for (int k = 0; k < rows.length + 10; k++) {
                     double cell = panel.get(rows[k % rows.length], first + lane);
                     twin.add(factors[k % rows.length] * (cell - pivots[first + lane]));

@@ -199,6 +199,8 @@ class KernelAgreementTest {
 
             ranges.add(panel, rows, count);
             UnequalPairs.count(panel, rows, count, shifts, weights, pairs);
+            MagnitudeSums magnitudes = new MagnitudeSums(shifts);
+            magnitudes.addRows(panel, rows, count, weights);
 
             for (int col = 0; col < cols; col++) {
                 double[] column = ScalarTwins.column(cells, rows, count, col);
@@ -213,6 +215,10 @@ class KernelAgreementTest {
                                 .filter(x -> Math.abs(x) < Lanes.FAINT)
                                 .count());
                 assertThat((long) pairs[col]).isEqualTo(ScalarTwins.unequalPairs(column, shifts[col], weights));
+                assertThat(magnitudes.mass(col))
+                        .isEqualByComparingTo(ScalarTwins.massBeyond(0, column, shifts[col], weights));
+                assertThat(magnitudes.massBeyond(col, 3) > ScalarTwins.massBeyond(3, column, shifts[col], weights))
+                        .isFalse();
             }
         }
     }

@@ -53,4 +53,13 @@ final class ScalarTwins {
         }
         return pairs;
     }
+
+    static double massBeyond(int largest, double[] column, double shift, double[] weights) {
+        double[] terms = new double[column.length];
+        Arrays.setAll(terms, row -> Math.abs((column[row] - shift) * weights[row]));
+        if (largest > 0) {
+            Arrays.sort(terms);
+        }
+        return Arrays.stream(terms).limit(Math.max(0, terms.length - largest)).reduce(0, Double::sum);
+    }
 }

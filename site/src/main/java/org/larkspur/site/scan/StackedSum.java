@@ -23,9 +23,6 @@ import org.larkspur.site.memory.CohortName;
 
 /** All the cells of {@code t(wide) %*% narrow}, at the speed of a matrix product, for the gate to clear by certificate. */
 final class StackedSum implements Summation {
-    /** The arrays of a {@link StackedEvidence}, each as long as a row of the panel. */
-    private static final int ARRAYS_PER_EVIDENCE = 6;
-
     /** A cohort of unknown size is taken to be one row in so many. */
     private static final int SMALL_COHORT = 8;
 
@@ -118,9 +115,8 @@ final class StackedSum implements Summation {
 
     @Override
     public long sharedBytes() {
-        long evidence = (long) ARRAYS_PER_EVIDENCE * wide.columns().shifts().length;
         return (gathersSide ? survey.mostBytes() : 0)
-                + (evidence * Double.BYTES + CellEvidence.mostBytes(rules)) * narrow.cols();
+                + StackedEvidence.mostBytes(rules, wide.columns()) * narrow.cols();
     }
 
     @Override

@@ -64,6 +64,14 @@ final class BruteForceGate {
                 && Arrays.stream(sorted).skip(Math.max(0, sorted.length - 2)).sum() >= 0.9 * mass) {
             broken.add(Refusal.DOMINATED_CELL);
         }
+        double[] rest = Arrays.stream(sorted)
+                .limit(Math.max(0, sorted.length - threshold + 1))
+                .filter(term -> term != 0)
+                .toArray();
+        double share = Math.pow(Math.min(1, (double) rest.length / threshold), 4) / 1024;
+        if (Double.isFinite(mass) && Arrays.stream(rest).sum() * (1 + share) < share * mass) {
+            broken.add(Refusal.DOMINATED_CELL);
+        }
     }
 
     private boolean few(double[] terms, java.util.function.DoublePredicate counted) {

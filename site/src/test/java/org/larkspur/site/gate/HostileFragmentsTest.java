@@ -169,6 +169,33 @@ class HostileFragmentsTest {
         assertThat(lender.answer(new Fragment.Cross(EVERYONE, features, spike))).isEqualTo(Refusal.DOMINATED_CELL);
     }
 
+    /** Close to one in so many rows, and tiny but never zero in the others. */
+    private RowExpr softFilter(int taken) {
+        RowExpr inside = zip(zip(id, SUBTRACT, taken - 0.5), MULTIPLY, -40).map(UnaryOp.SIGMOID);
+        return inside.zip(ADD, zip(income, MULTIPLY, 1e-7));
+    }
+
+    @Test
+    void rowsThatContributeNextToNothingDoNotCount() {
+        for (int taken : new int[] {5, 30, 49}) {
+            assertThat(sum(softFilter(taken))).isEqualTo(Refusal.DOMINATED_CELL);
+            assertThat(lender.answer(new Fragment.Cross(EVERYONE, features.map(UnaryOp.SIGMOID), softFilter(taken))))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
+            assertThat(lender.answer(new Fragment.Cross(
+                            EVERYONE,
+                            RowExpr.concat(List.of(features, softFilter(taken))),
+                            income.map(UnaryOp.SIGMOID))))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
+        }
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, softFilter(50)));
+    }
+
+    @Test
+    void aCohortOfFiftyMayHaveSmallTermsByChance() {
+        RowExpr centred = zip(features.map(UnaryOp.LOG), MULTIPLY, 3).map(UnaryOp.ABS);
+        lender.assertAnswers(new Fragment.Cross(where(zip(id, LESS, 50)), centred, income));
+    }
+
     @Test
     void shiftsHideNeitherARareCategoryNorAnOutlier() {
         RowExpr centred = zip(RowExpr.concat(List.of(features, rare)), SUBTRACT, 0.003);

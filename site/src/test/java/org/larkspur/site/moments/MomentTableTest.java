@@ -110,6 +110,16 @@ class MomentTableTest {
     }
 
     @Test
+    void aCellThatTwentyRowsMakeUpIsWithheldThoughNoTermIsZero() {
+        IntToDoubleFunction evenRows = row -> (row < 20 || row % 2 == 0 ? 1 : 1e-9) * (1 + random.nextDouble());
+        IntToDoubleFunction oddRows = row -> (row < 20 || row % 2 == 1 ? 1 : 1e-9) * (1 + random.nextDouble());
+        MomentTable table = gramOf(columns(ROWS, evenRows, oddRows, this::normal));
+
+        assertThat(table.cells().get(0, 1)).isNaN();
+        assertThat(table.cells().get(2, 2)).isPositive();
+    }
+
+    @Test
     void aRarePairTakesAWholeOneHotBlockWithIt() {
         assertThat(withheldColumns(gramOf(twoBlocks()))).containsExactly(1, 2, 3);
     }
