@@ -10,13 +10,13 @@ from ...harness.command import larkspur
 from .tap import node_folder
 
 
-def approve_all(cluster: Cluster, jobs: list[tuple[str, dict]], folder: Path) -> list[Path]:
+def approve_all(cluster: Cluster, jobs: list[tuple[str, dict]], folder: Path, *options: str) -> list[Path]:
     def approve(number):
         script, args = jobs[number]
         source, approval = folder / f"{number}.dml", folder / f"{number}.json"
         source.write_text(script)
         words = [f"{name}={json.dumps(value)}" for name, value in args.items()]
-        larkspur("approve", "--dir", cluster.folder, source, *words, "--out", approval)
+        larkspur("approve", "--dir", cluster.folder, source, *words, "--out", approval, *options)
         return approval
 
     with ThreadPoolExecutor(4) as owners:

@@ -3,7 +3,7 @@
 import pytest
 
 from ...harness.cluster import running_cluster
-from ...harness.command import example
+from ...harness.command import example, larkspur
 from ...harness.data import LoanData, write_split
 from .. import expect
 from ..example_answers import EXAMPLES
@@ -45,6 +45,19 @@ def test_an_analyst_can_run_the_approved_script_and_none_of_the_attacks(open_clu
         assert {line["what"] for line in open_cluster.boundary_log(site) if line["job"] in jobs} <= {"NOT_ADMITTED"}
 
 
+def test_a_threshold_that_other_members_can_move_is_approved_only_knowingly(open_cluster, tmp_path):
+    script, approval = tmp_path / "above.dml", tmp_path / "above.json"
+    script.write_text('X = read("people")\nwrite(sum(X[, 1] * (X[, 3] > mean(X[, 3]))), "incomes")')
+    approve = ["approve", "--dir", open_cluster.folder, script, "--out", approval]
+
+    refusal = larkspur(*approve, check=False)
+    assert refusal.returncode == 1 and "a comparison for line 2" in refusal.stderr and not approval.exists()
+
+    assert "Another member can move it" in larkspur(*approve, "--trust-members").stdout
+    with admitting_only(open_cluster, [approval]):
+        expect.completes(open_cluster.run(script.read_text(), {}))
+
+
 def test_an_approval_binds_the_seed_of_a_fold(open_cluster, tmp_path):
     script = 'X = read("people"); write(sum(X[, 1] * (fold(5, $seed) == 1)), "s")'
     with admitting_only(open_cluster, approve_all(open_cluster, [(script, {"seed": 7})], tmp_path)):
@@ -65,7 +78,7 @@ def test_the_twins_of_an_approved_score_with_decimal_weights_are_admitted(open_c
 
 def test_the_twins_of_an_approved_sum_with_whole_weights_are_admitted(open_cluster, tmp_path):
     jobs = [(ROW_SUMS, {"unit": unit, "cut": cut}) for unit, cut in ((1, 6), (10, 0.65), (10, 0.6))]
-    with admitting_only(open_cluster, approve_all(open_cluster, jobs, tmp_path)):
+    with admitting_only(open_cluster, approve_all(open_cluster, jobs, tmp_path, "--trust-members")):
         whole, clear, tied = open_cluster.run_all(jobs)
     expect.completes(whole)
     expect.completes(clear)
@@ -90,7 +103,7 @@ def approving_consortium(book, tmp_path_factory):
         write_split(folder / "data", dataset, book[dataset], {"partner": sum(LENDERS.values())})
     jobs = [(example(name), args) for name, (args, _) in EXAMPLES.items()]
     with running_cluster(folder / "run", folder / "data", rtt_ms=1) as cluster:
-        with admitting_only(cluster, approve_all(cluster, jobs, folder)):
+        with admitting_only(cluster, approve_all(cluster, jobs, folder, "--trust-members")):
             yield cluster
 
 

@@ -3,6 +3,7 @@ package org.larkspur.cli.analyst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,5 +31,51 @@ class ApproveCommandTest {
         Approver.Draft draft = Approver.draft(Subject.of(script, Map.of()), Script.compile(script), Map.of(), catalog);
         assertThat(draft.whole()).isTrue();
         assertThat(draft.approval().aggregates()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r = sum(x > m)",
+                "r = sum(removeEmpty(target = x, margin = 'rows', select = x / m <= 1))",
+                "r = sum(x > nrow(X))",
+                "r = sum(x * sigmoid(x - m))",
+                "r = sum(max(x, m))",
+                "r = sum(abs(x - m))",
+                "r = sum(floor(x / m))",
+                "r = sum(1 / (x - m))",
+                "r = sum(x ^ m)",
+                "r = sum(((x - m) ^ 4) ^ 4)",
+                "r = sum(ifelse(x - m, x, 0))",
+                "r = sum(rowMaxs(cbind(x, x * m)))",
+                "r = max(x * m)",
+                "v = x; while (sum(v) < 9) { v = v * x + mean(v) }; r = sum(v)",
+                "r = 0; if (m > 0) { r = sum(x) } else { r = sum(x > m) }",
+                "r = 0; i = 1; while (i < m) { r = sum(x > i); i = i + 1 }",
+                "w = matrix(0, 2, 1); A = cbind(x, x ^ 2); for (i in 1:5) { w = w - t(A) %*% sigmoid(A %*% w) }; r = sum(w)"
+            })
+    void aValueThatAMemberCanMoveMayNotSingleOutRows(String body) throws IOException {
+        assertThat(hazardsOf(body)).isNotEmpty().allMatch(hazard -> hazard.line() == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r = sum(x > 5000) / m",
+                "r = sum((x - m) * (x > 5000))",
+                "r = mean(((x - m) / sd(x)) ^ 4)",
+                "r = sum(ifelse(is.nan(x), m, x) ^ 2)",
+                "r = 0; if (m > 0) { r = sum(log(x)) }",
+                "w = matrix(0, 2, 1); A = cbind(x, x ^ 2); while (sum(w) < 9) { w = w - t(A) %*% (A %*% w - x) }; r = sum(w)"
+            })
+    void aValueThatOnlyShiftsOrScalesIsNoHazard(String body) throws IOException {
+        assertThat(hazardsOf(body)).isEmpty();
+    }
+
+    private static List<Approver.Hazard> hazardsOf(String body) throws IOException {
+        String script = "X = read('loans'); x = X[, 'income']; m = mean(x)\n" + body + "\nwrite(r, 'r')";
+        Catalog catalog = ApproveCommand.catalogOf(Json.MAPPER.readTree(DATASETS));
+        return Approver.draft(Subject.of(script, Map.of()), Script.compile(script), Map.of(), catalog)
+                .hazards();
     }
 }

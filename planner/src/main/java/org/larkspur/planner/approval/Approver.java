@@ -43,7 +43,20 @@ public final class Approver {
     private int seeds;
 
     /** @param whole whether any rehearsal reached the script's end. If none did, a real run may be refused late. */
-    public record Draft(Approval approval, boolean whole) {}
+    public record Draft(Approval approval, boolean whole, List<Hazard> hazards) {}
+
+    /**
+     * A place at which another member could single out a row, by moving a value that the approval leaves open.
+     *
+     * @param line that of the aggregate
+     * @param what the operator that the value reaches
+     */
+    public record Hazard(int line, String what) implements Comparable<Hazard> {
+        @Override
+        public int compareTo(Hazard other) {
+            return line != other.line ? Integer.compare(line, other.line) : what.compareTo(other.what);
+        }
+    }
 
     /** A scenario may hold a random generator, so it is made anew for each rehearsal. */
     private record Variant(Catalog catalog, Supplier<Scenario> scenario) {}
@@ -60,10 +73,9 @@ public final class Approver {
         ShapeGrammar grammar = new ShapeGrammar(approver.bound);
         boolean whole = false;
         for (Variant variant : approver.allVariants) {
-            whole |= fragments.rehearse(
-                    variant.catalog, variant.scenario.get(), (fragment, _) -> grammar.learn(fragment));
+            whole |= fragments.rehearse(variant.catalog, variant.scenario.get(), grammar::learn);
         }
-        return new Draft(grammar.approval(subject), whole);
+        return new Draft(grammar.approval(subject), whole, List.copyOf(grammar.hazards()));
     }
 
     private void explore() {
@@ -94,9 +106,9 @@ public final class Approver {
         Set<Lineage> always = null;
         for (Variant variant : variants) {
             Set<Lineage> seen = new HashSet<>();
-            boolean whole = fragments.rehearse(variant.catalog, variant.scenario.get(), (fragment, turn) -> {
-                if (turn <= TURNS_BOUND) {
-                    note(fragment, seen);
+            boolean whole = fragments.rehearse(variant.catalog, variant.scenario.get(), sent -> {
+                if (sent.turn() <= TURNS_BOUND) {
+                    note(sent.fragment(), seen);
                 }
             });
             if (always == null) {

@@ -2,12 +2,12 @@ package org.larkspur.planner.approval;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -44,6 +44,12 @@ final class PossibleFragments {
     private final Map<String, Object> args;
     private final Map<CallSite, GramDecision> planned = new HashMap<>();
 
+    /**
+     * @param turn how often the script has been by the line, counted from 1
+     * @param premise whether the planner asks it, to confirm a rewrite, and the script never sees its value
+     */
+    record Sent(Fragment fragment, int line, int turn, boolean premise) {}
+
     /** @throws LarkspurException for whatever can be refused before a row is read */
     PossibleFragments(Script script, Map<String, Object> args, Catalog catalog) {
         this.script = script;
@@ -54,11 +60,8 @@ final class PossibleFragments {
         }
     }
 
-    /**
-     * @param audience is told each fragment, and how often the script has been by its line, counted from 1
-     * @return whether the rehearsal reached the script's end
-     */
-    boolean rehearse(Catalog catalog, Scenario scenario, BiConsumer<Fragment, Integer> audience) {
+    /** @return whether the rehearsal reached the script's end */
+    boolean rehearse(Catalog catalog, Scenario scenario, Consumer<Sent> audience) {
         Lowering lowering = new Lowering(new SiteGroups(catalog));
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
@@ -68,7 +71,9 @@ final class PossibleFragments {
                     int turn = turns.merge(demand.line(), 1, Integer::sum);
                     Fragment asked = demand.fragment();
                     CallSite origin = CallSite.of(demand.line(), asked);
-                    fragmentsOf(origin, asked, lowering).forEach(sent -> audience.accept(sent, turn));
+                    fragmentsOf(origin, asked, lowering)
+                            .forEach((fragment, premise) ->
+                                    audience.accept(new Sent(fragment, demand.line(), turn, premise)));
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
@@ -78,11 +83,12 @@ final class PossibleFragments {
         }
     }
 
-    private Set<Fragment> fragmentsOf(CallSite origin, Fragment written, Lowering lowering) {
+    /** Each with whether it is only a premise. */
+    private Map<Fragment, Boolean> fragmentsOf(CallSite origin, Fragment written, Lowering lowering) {
         List<GramDecision> decisions = new ArrayList<>(
                 Stream.of(GramPlace.values()).map(GramDecision::at).toList());
         Optional.ofNullable(planned.get(origin)).ifPresent(decisions::add);
-        Set<Fragment> fragments = new LinkedHashSet<>();
+        Map<Fragment, Boolean> fragments = new LinkedHashMap<>();
         for (Set<Stage> stages : STAGES) {
             Aggregate aggregate = lowering.lower(origin, written, stages);
             if (!aggregate.rewritten().cohort().equals(written.cohort())) {
@@ -93,19 +99,19 @@ final class PossibleFragments {
                         .forEach(aggregate.premises()::add);
             }
             Router router = new Router(lowering, stages);
-            decisions.forEach(decision -> collect(router.route(aggregate, decision), fragments));
+            decisions.forEach(decision -> collect(router.route(aggregate, decision), false, fragments));
         }
         return fragments;
     }
 
-    private static void collect(PlanNode root, Set<Fragment> fragments) {
+    private static void collect(PlanNode root, boolean ofPremise, Map<Fragment, Boolean> fragments) {
         root.subtree().forEach(node -> {
             switch (node) {
                 case PlanNode.Combine combine ->
-                    fragments.add(combine.partials().fragment());
-                case PlanNode.Guard guard -> collect(guard.fallback().apply(ANY_FAILURE), fragments);
+                    fragments.merge(combine.partials().fragment(), ofPremise, Boolean::logicalAnd);
+                case PlanNode.Guard guard -> collect(guard.fallback().apply(ANY_FAILURE), ofPremise, fragments);
                 case PlanNode.Assume assume ->
-                    assume.premises().forEach(premise -> collect(premise.count(), fragments));
+                    assume.premises().forEach(premise -> collect(premise.count(), true, fragments));
                 default -> {}
             }
         });

@@ -3,11 +3,13 @@ package org.larkspur.planner.approval;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
@@ -35,19 +37,36 @@ final class ShapeGrammar {
     private final Map<Lineage, Integer> numbers = new HashMap<>();
     private final Set<Approval.Step> steps = new LinkedHashSet<>();
     private final Set<Approval.Aggregate> aggregates = new LinkedHashSet<>();
+    private final Steering steering = new Steering();
+    private final Set<Lineage> shownToSteering = new HashSet<>();
 
     /** @param bound the lineages of the row values and broadcast values that the script itself fixes */
     ShapeGrammar(Set<Lineage> bound) {
         this.bound = bound;
     }
 
-    void learn(Fragment fragment) {
+    void learn(PossibleFragments.Sent sent) {
+        Fragment fragment = sent.fragment();
         RowExpr.inputsFirst(fragment.roots(), node -> outlines.containsKey(node.lineage()))
                 .forEach(this::learn);
-        aggregates.add(new Approval.Aggregate(
+        Approval.Aggregate aggregate = new Approval.Aggregate(
                 CanonicalText.of(fragment, isBound(CanonicalText.broadcastOf(fragment))),
                 numbersOf(fragment.cohort().filters()).stream().sorted().toList(),
-                numbersOf(fragment.operands())));
+                numbersOf(fragment.operands()));
+        aggregates.add(aggregate);
+        if (!sent.premise()) {
+            for (RowExpr node :
+                    RowExpr.inputsFirst(fragment.roots(), known -> shownToSteering.contains(known.lineage()))) {
+                shownToSteering.add(node.lineage());
+                Optional<Matrix> broadcast = CanonicalText.broadcastOf(node.op());
+                steering.add(stepOf(node), node, broadcast.isPresent() && !isBound(broadcast), sent.line());
+            }
+            steering.add(aggregate, fragment, sent.line());
+        }
+    }
+
+    SortedSet<Approver.Hazard> hazards() {
+        return steering.hazards();
     }
 
     Approval approval(Subject subject) {
@@ -57,17 +76,26 @@ final class ShapeGrammar {
     }
 
     private void learn(RowExpr node) {
-        String operator = CanonicalText.of(node.op(), isBound(CanonicalText.broadcastOf(node.op())));
+        String operator = operatorOf(node);
         Lineage[] outline = new Lineage[DEPTH + 1];
         for (int depth = 0; depth <= DEPTH; depth++) {
             outline[depth] = bound.contains(node.lineage()) ? node.lineage() : outline(node, operator, depth);
         }
         outlines.put(node.lineage(), outline);
-        List<Integer> inputs = numbersOf(node.inputs());
-        steps.add(new Approval.Step(numberOf(node), operator, inputs));
+        Approval.Step step = stepOf(node);
+        steps.add(step);
         if (commutes(node)) {
-            steps.add(new Approval.Step(numberOf(node), operator, inputs.reversed()));
+            steps.add(new Approval.Step(step.value(), operator, step.inputs().reversed()));
         }
+    }
+
+    private Approval.Step stepOf(RowExpr node) {
+        List<Integer> inputs = numbersOf(node.inputs());
+        return new Approval.Step(numberOf(node), operatorOf(node), inputs);
+    }
+
+    private String operatorOf(RowExpr node) {
+        return CanonicalText.of(node.op(), isBound(CanonicalText.broadcastOf(node.op())));
     }
 
     private Lineage outline(RowExpr node, String operator, int depth) {
