@@ -5,15 +5,19 @@ import os
 import re
 import shutil
 import socket
+import ssl
 import subprocess
 from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
 
+from ...harness.api import Api
 from ...harness.cluster import eventually
 from ...harness.command import ROOT, larkspur
 from ...harness.data import write_split
+from ..privacy import people
+from ..privacy.corpus import BEYOND
 
 SITE, NEWCOMER, HUB = "north-bank", "south-bank", "hub-1"
 
@@ -46,6 +50,15 @@ def node(role: str, config):
     finally:
         process.terminate()
         process.wait(60)
+
+
+def approve_total(folder, access):
+    """As the owner would, once the site has announced its datasets. Every site's policy names the one file."""
+    larkspur("approve", *access, "total.dml", "X=loans", "B=total", "--out", "total.json", cwd=folder)
+    for policy in folder.glob("*/etc/larkspur/policy.json"):
+        draft = policy.with_suffix(".new")
+        draft.write_text(json.dumps(json.loads(policy.read_text()) | {"scripts": [str(folder / "total.json")]}))
+        draft.replace(policy)
 
 
 @pytest.fixture
@@ -82,6 +95,7 @@ def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
     with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
         eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
         larkspur("doctor", tmp_path / "site.json")
+        approve_total(tmp_path, access)
         larkspur(*run, cwd=tmp_path)
         assert np.loadtxt(tmp_path / "total.csv") == sum(range(1000, 1200))
 
@@ -89,6 +103,27 @@ def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
         assert larkspur(*run, cwd=tmp_path, check=False).returncode == 4
 
     assert larkspur("doctor", tmp_path / "site.json", check=False).returncode == 1, "SIGTERM must reach the node"
+
+
+def test_the_documented_policy_denies_every_attack_and_an_open_one_is_warned_of(tmp_path, access):
+    config, policy = tmp_path / "site.json", tmp_path / SITE / "etc/larkspur/policy.json"
+    warning = "analysts can read this site's rows"
+    (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
+    write_split(tmp_path / "exports", "people", people.PEOPLE["north"], {SITE: people.SIZES["north"]})
+    trust = ssl.create_default_context(cafile=access[3])
+
+    with node("coordinator", tmp_path / "coordinator.json"), Api([access[1]], trust, access[5]) as api:
+        with node("site", config):
+            eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+            assert {api.run(attack.text, {}).code for attack in BEYOND.values()} == {"POLICY_DENIED"}
+            approve_total(tmp_path, access)
+            assert {api.run(attack.text, {}).code for attack in BEYOND.values()} == {"POLICY_DENIED"}
+            assert warning not in larkspur("doctor", config).stdout + config.with_suffix(".log").read_text()
+
+        policy.write_text(json.dumps(json.loads(policy.read_text()) | {"scripts": ["*"]}))
+        with node("site", config):
+            eventually(lambda: warning in config.with_suffix(".log").read_text(), 180, "the site's warning")
+            assert warning in larkspur("doctor", config, check=False).stdout
 
 
 def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, access):
@@ -99,6 +134,8 @@ def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, acce
         hub.write_text(json.dumps(json.loads(hub.read_text()) | {"sites": sites}))
         with node("coordinator", hub):
             eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+            if not (tmp_path / "total.json").exists():
+                approve_total(tmp_path, access)
             larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path)
         return np.loadtxt(tmp_path / "total.csv")
 
@@ -130,6 +167,7 @@ def test_a_site_that_has_lost_its_marks_never_goes_back_to_its_first_data(tmp_pa
     with node("coordinator", tmp_path / "coordinator.json"):
         with node("site", config):
             eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+            approve_total(tmp_path, access)
             larkspur("publish", config, later)
         shutil.rmtree(settings["mark_dir"])
         for _ in range(2):
@@ -148,6 +186,7 @@ def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_
     (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
     with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
         eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+        approve_total(tmp_path, access)
         (packs,) = (tmp_path / HUB).rglob("sm")
         shutil.rmtree(packs)
         larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path, timeout=180)

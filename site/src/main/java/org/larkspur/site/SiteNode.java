@@ -59,6 +59,7 @@ public record SiteNode(
             throw new IOException(tls.certificate() + " is not the certificate of the site " + config.name());
         }
         PolicyFile policy = new PolicyFile(config.policyFile());
+        policy.warnIfOpen();
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         StoreSettings settings = storeSettings(config, policy);
         // Without its list of versions the site would go back to its first data, and nobody would be told.

@@ -1,11 +1,15 @@
 package org.larkspur.cli.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Json;
@@ -41,18 +45,38 @@ public final class AuditCommand extends CommandBase implements Callable<Integer>
     @Option(names = "--html", paramLabel = "FILE", description = "Also write a report for a compliance officer.")
     private Path html;
 
+    @Option(
+            names = "--scripts",
+            paramLabel = "FOLDER",
+            description = "Also write each script that the site opened, named by its hash.")
+    private Path scripts;
+
     @Mixin
     private Printing printing;
 
     @Override
     public Integer call() throws IOException {
-        AuditFindings findings =
-                Audit.of(folder, Optional.ofNullable(archive), anchor == null ? Anchors.NONE : Anchors.read(anchor));
+        AuditFindings findings = Audit.of(
+                folder,
+                Optional.ofNullable(archive),
+                anchor == null ? Anchors.NONE : Anchors.read(anchor),
+                this::export);
         if (html != null) {
             Files.writeString(html, new HtmlReport(findings).page());
         }
         ObjectNode document = Json.MAPPER.createObjectNode().put("clean", findings.clean());
         printing.print(document.setAll(Json.MAPPER.<ObjectNode>valueToTree(findings)), TextReport.of(findings));
         return (findings.clean() ? Exit.OK : Exit.FAILED).code();
+    }
+
+    private void export(String script) {
+        try {
+            if (scripts != null) {
+                Files.write(
+                        Files.createDirectories(scripts).resolve(Sha256.hex(script) + ".dml"), script.getBytes(UTF_8));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -45,13 +45,14 @@ record HtmlReport(AuditFindings findings) {
                         title,
                         escape(time(findings.total().first())),
                         escape(time(findings.total().last())),
-                        String.join("\n", verdict(), summary(), tables(), meaning()));
+                        String.join("\n", verdict(), assurances(), summary(), tables(), meaning()));
     }
 
     private String verdict() {
         if (findings.clean()) {
             return "<p class=\"verdict clean\"><b>The log is whole and clean.</b> Its lines form one unbroken chain, and"
-                    + " each aggregate that it records rests on at least " + SitePolicy.LEAST_THRESHOLD + " rows.</p>";
+                    + " each aggregate that it records was summed over at least " + SitePolicy.LEAST_THRESHOLD
+                    + " rows.</p>";
         }
         return "<p class=\"verdict failed\"><b>The log fails the audit.</b> Problems found: "
                 + number(findings.problemCount()) + ". The figures below cannot be relied on.</p>\n"
@@ -59,6 +60,12 @@ record HtmlReport(AuditFindings findings) {
                         "Problems",
                         List.of("Where", "What is wrong"),
                         findings.problems().stream().map(problem -> List.of(problem.place(), problem.what())));
+    }
+
+    private String assurances() {
+        return TextReport.assurances(findings).stream()
+                .map(text -> "<p><b>" + escape(text) + "</b></p>")
+                .collect(Collectors.joining("\n"));
     }
 
     private String summary() {
@@ -105,7 +112,17 @@ record HtmlReport(AuditFindings findings) {
                         "By job",
                         joined(List.of("Analyst", "Job"), AMOUNTS),
                         findings.jobs().stream()
-                                .map(job -> joined(List.of(job.analyst(), job.job()), amounts(job.received())))));
+                                .map(job -> joined(List.of(job.analyst(), job.job()), amounts(job.received())))),
+                table(
+                        "What each job ran",
+                        List.of("Job", "Policy", "Script's hash", "Arguments"),
+                        findings.jobs().stream()
+                                .flatMap(job -> job.scripts().stream()
+                                        .map(script -> List.of(
+                                                job.job(),
+                                                job.policy().toString(),
+                                                script.scriptSha256(),
+                                                script.args().toString())))));
     }
 
     private static String meaning() {
@@ -117,8 +134,8 @@ record HtmlReport(AuditFindings findings) {
                 <dt>Control message</dt><dd>A heartbeat, a refusal, a confirmation, or the names and sizes of datasets.</dd>
                 <dt>Who was refused</dt><dd>%s</dd>
                 <dt>A job with no aggregates</dt><dd>It was refused, or the site let it reuse one released earlier.</dd>
-                <dt>What the audit cannot show</dt><dd>Aggregates are exact, so an analyst who sets out to compare lawful
-                ones may still learn about a borrower. That is why each is recorded against a name.</dd>
+                <dt>What the audit cannot show</dt><dd>Aggregates are exact, so an analyst who may run any script can hide
+                borrowers' values in lawful ones. That is why each is recorded against a name and a script.</dd>
                 </dl>""".formatted(TextReport.REFUSALS_TELL);
     }
 

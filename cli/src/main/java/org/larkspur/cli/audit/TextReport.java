@@ -1,5 +1,6 @@
 package org.larkspur.cli.audit;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -15,10 +16,53 @@ final class TextReport {
     private TextReport() {}
 
     static String of(AuditFindings findings) {
-        TextTable table = new TextTable("ANALYST", "JOB", "AGGREGATES", "REFUSED", "CELLS", "BYTES", "FEWEST ROWS");
-        findings.jobs().forEach(job -> add(table, job.analyst(), job.job(), job.received()));
-        findings.byRecipient().forEach((node, received) -> add(table, "all", "to " + node, received));
-        return table + "\n\n" + refusals(findings) + (findings.clean() ? approval(findings) : problems(findings));
+        TextTable table = new TextTable(
+                "ANALYST", "JOB", "AGGREGATES", "REFUSED", "CELLS", "BYTES", "FEWEST ROWS", "POLICY", "SCRIPT");
+        findings.jobs()
+                .forEach(job -> add(
+                        table,
+                        job.analyst(),
+                        job.job(),
+                        job.received(),
+                        job.policy().toString(),
+                        scriptsOf(job)));
+        findings.byRecipient().forEach((node, received) -> add(table, "all", "to " + node, received, "", ""));
+        return table + "\n\n" + refusals(findings)
+                + String.join(
+                        "",
+                        assurances(findings).stream().map(text -> text + "\n").toList())
+                + (findings.clean() ? approval(findings) : problems(findings));
+    }
+
+    /** What a clean log does and does not show, for each policy under which anything left. */
+    static List<String> assurances(AuditFindings findings) {
+        return findings.byPolicy().entrySet().stream()
+                .map(policy -> String.format(
+                        Locale.ROOT,
+                        "Releases %s: %,d. %s",
+                        switch (policy.getKey()) {
+                            case ANY -> "while any script was admitted";
+                            case NOT_RECORDED -> "under a policy that the log does not record";
+                            case APPROVED -> "to approved scripts";
+                        },
+                        policy.getValue().lines(),
+                        switch (policy.getKey()) {
+                            case ANY ->
+                                "They may hold rows, and the audit cannot tell. Read the scripts, which --scripts writes out.";
+                            case NOT_RECORDED -> "They may hold rows, and the audit cannot tell.";
+                            case APPROVED ->
+                                "The audit does not judge those scripts, nor the values that their approvals leave open.";
+                        }))
+                .toList();
+    }
+
+    /** The start of each hash. */
+    private static String scriptsOf(AuditFindings.Job job) {
+        return job.scripts().isEmpty()
+                ? "-"
+                : job.scripts().stream()
+                        .map(script -> String.format("%.12s", script.scriptSha256()))
+                        .collect(Collectors.joining(" "));
     }
 
     private static String refusals(AuditFindings findings) {
@@ -28,7 +72,8 @@ final class TextReport {
         return findings.refusedAnalysts().isEmpty() ? "" : REFUSALS_TELL + "\n" + table + "\n\n";
     }
 
-    private static void add(TextTable table, String analyst, String job, ReceiptTotals received) {
+    private static void add(
+            TextTable table, String analyst, String job, ReceiptTotals received, String policy, String scripts) {
         table.add(
                 analyst,
                 job,
@@ -36,7 +81,9 @@ final class TextReport {
                 received.refusals(),
                 received.cells(),
                 received.bytes(),
-                Objects.toString(received.fewestRows(), "-"));
+                Objects.toString(received.fewestRows(), "-"),
+                policy,
+                scripts);
     }
 
     private static String approval(AuditFindings findings) {

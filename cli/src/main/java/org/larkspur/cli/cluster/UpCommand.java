@@ -9,6 +9,7 @@ import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
+import org.larkspur.site.policy.PolicyFile;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,6 +100,19 @@ final class UpCommand extends Subcommand {
                         "The cluster is up at %s. Its tokens and nodes are in %s.%n",
                         Manifest.read(dir.folder()).api().getFirst(),
                         dir.folder().manifest());
+        if (admitsAnyScript()) {
+            out().println(
+                            "Its sites admit any script, so whoever has a token can read their rows. A real site admits only approved scripts.");
+        }
+    }
+
+    private boolean admitsAnyScript() throws IOException {
+        for (String site : dir.cluster().layout().sites()) {
+            if (!new PolicyFile(dir.folder().node(site).policy()).current().needsApprovals()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void checkSameCluster(ClusterLayout layout) {

@@ -35,7 +35,9 @@ final class NodeChecks {
         findings.add(KeyChecks.secret("key digest secret", site.keyDigestSecret()));
         findings.add(Finding.of("policy", () -> {
             SitePolicy policy = JsonFile.read(site.policyFile(), SitePolicy.class);
-            return Finding.ok("policy", "at least " + policy.threshold() + " rows behind every release");
+            return policy.needsApprovals()
+                    ? Finding.ok("policy", "only approved scripts, with a threshold of " + policy.threshold() + " rows")
+                    : Finding.warning("policy", SitePolicy.ANY_SCRIPT_WARNING);
         }));
         findings.add(Finding.of("source data", () -> Finding.ok("source data", datasetsIn(site.sourceDir()))));
         findings.add(Finding.of("state", () -> DiskChecks.room("state", site.stateDir(), sizeOf(site.sourceDir()))));

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -25,8 +27,10 @@ import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
+import org.larkspur.site.boundary.ScriptPolicy;
 
 class AuditCommandTest {
     @TempDir
@@ -60,6 +64,36 @@ class AuditCommandTest {
                 .readTree(Invocation.of("audit", log, "--json").succeeded().out());
         assertThat(json.get("clean").asBoolean()).isTrue();
         assertThat(json.at("/by_analyst/ada/fewest_rows").asLong()).isEqualTo(61);
+    }
+
+    /** The first two lines are as earlier releases wrote them. */
+    @Test
+    void certifiesNoMoreThanThePolicyOfEachReleaseAllows() throws IOException {
+        String script = "print(sum(read($X)))";
+        Subject subject = Subject.of(script, Map.of("X", "<b>"));
+        Stamp stamp = new Stamp(new AttemptId(new JobId("job-8"), 1), 1, 1);
+        Purpose purpose = new Purpose(new AnalystId("eve"), stamp, new DataVersion("v1"), ScriptPolicy.ANY);
+        try (BoundaryLog open = BoundaryLog.open(new SiteId("lender-01"), log, elsewhere)) {
+            Release opened = Release.control("hub", "opened", purpose, Optional.empty(), new byte[1]);
+            open.append(List.of(
+                            opened.opening(new OpenedScript(subject, script)),
+                            Release.aggregate(
+                                    "hub", purpose, Lineage.of("sum").build(), 1, OptionalLong.of(61), new byte[8])))
+                    .join();
+        }
+
+        Path report = elsewhere.resolve("report.html");
+        assertThat(Invocation.of("audit", log, "--scripts", elsewhere.resolve("scripts"), "--html", report)
+                        .succeeded()
+                        .out())
+                .containsPattern("job-7 .* not recorded")
+                .containsPattern(
+                        "job-8 .* any script +" + subject.scriptSha256().substring(0, 12))
+                .contains("while any script was admitted: 1. They may hold rows")
+                .contains("that the log does not record: 1. They may hold rows");
+        assertThat(elsewhere.resolve("scripts/" + subject.scriptSha256() + ".dml"))
+                .hasContent(script);
+        assertThat(report).content().contains("They may hold rows", subject.scriptSha256(), "X='&lt;b&gt;'");
     }
 
     @Test

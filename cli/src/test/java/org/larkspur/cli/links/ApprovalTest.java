@@ -2,13 +2,16 @@ package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.X;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -38,6 +41,10 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.boundary.Anchors;
+import org.larkspur.site.boundary.Audit;
+import org.larkspur.site.boundary.AuditFindings;
+import org.larkspur.site.boundary.ScriptPolicy;
 import org.larkspur.site.policy.SitePolicy;
 
 /** A site that admits one script, and a coordinator that opens that script and then sends what it likes. */
@@ -189,6 +196,34 @@ class ApprovalTest {
         assertThat(answerTo(gradient(COHORT, memory(3)))).isEqualTo(Refusal.NOT_ADMITTED);
         admitOnly("missing.json");
         assertThat(answerTo(gradient(COHORT, memory(3)))).isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
+    @Test
+    void theLogKeepsEachScriptAndSaysUnderWhichPolicyEachAggregateLeft() throws Exception {
+        answerTo(gradient(COHORT, memory(2)));
+        admitOnly("*");
+        String other = "# \u2028 \u00e9\n" + SCRIPT;
+        for (long floor : new long[] {8, 9}) {
+            job = open("floor-" + floor, other, Map.of("floor", floor));
+            answerTo(new Fragment.Sums(above(floor), X));
+        }
+        world.restart(site);
+        world.advance(5);
+        answerTo(new Fragment.Sums(COHORT, X));
+
+        List<String> kept = new ArrayList<>();
+        AuditFindings findings = Audit.of(site.logFolder(), Optional.empty(), Anchors.NONE, kept::add);
+        assertThat(findings.problems()).isEmpty();
+        assertThat(kept).containsExactly(SCRIPT, other);
+        assertThat(findings.jobs())
+                .extracting(AuditFindings.Job::policy, AuditFindings.Job::scripts)
+                .containsExactly(
+                        tuple(ScriptPolicy.APPROVED, List.of(Subject.of(SCRIPT, ARGS))),
+                        tuple(ScriptPolicy.ANY, List.of(Subject.of(other, Map.of("floor", 8L)))),
+                        tuple(ScriptPolicy.ANY, List.of(Subject.of(other, Map.of("floor", 9L)))));
+        assertThat(site.lines("partial"))
+                .extracting(line -> line.get("policy").asText())
+                .containsExactly("approved scripts", "any script", "any script", "any script");
     }
 
     /** The limit of the mode: these weights single out a column, which the script itself would never do. */

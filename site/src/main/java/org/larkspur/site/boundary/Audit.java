@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.protocol.disk.JsonFile;
@@ -36,6 +37,7 @@ public final class Audit {
     private final List<Path> places;
 
     private final Anchors anchors;
+    private final Consumer<String> scripts;
     private final Receipts receipts = new Receipts();
     private final OptIns optIns = new OptIns();
     private final List<AuditFindings.Problem> problems = new ArrayList<>();
@@ -46,7 +48,8 @@ public final class Audit {
     private String site = "";
     private LogHead head = LogHead.START;
 
-    private Audit(Path folder, Optional<Path> archive, Anchors anchors) {
+    private Audit(Path folder, Optional<Path> archive, Anchors anchors, Consumer<String> scripts) {
+        this.scripts = scripts;
         this.folder = new LogFolder(folder);
         this.places = Stream.concat(Stream.of(folder), archive.stream()).toList();
         this.anchors = anchors;
@@ -57,7 +60,13 @@ public final class Audit {
     }
 
     public static AuditFindings of(Path folder, Optional<Path> archive, Anchors anchors) throws IOException {
-        return new Audit(folder, archive, anchors).run();
+        return of(folder, archive, anchors, _ -> {});
+    }
+
+    /** @param scripts is shown the text of each script that the log holds, perhaps more than once */
+    public static AuditFindings of(Path folder, Optional<Path> archive, Anchors anchors, Consumer<String> scripts)
+            throws IOException {
+        return new Audit(folder, archive, anchors, scripts).run();
     }
 
     private AuditFindings run() throws IOException {
@@ -165,6 +174,9 @@ public final class Audit {
         if (json.isObject()) {
             optIns.breach(json).or(() -> LineRules.breach(json)).ifPresent(breach -> report(place, breach));
             receipts.add(json);
+            if (json.has("script_text")) {
+                scripts.accept(json.get("script_text").asText());
+            }
             if (site.isEmpty()) {
                 site = json.path("site").asText();
                 anchors.of(site).ifPresent(anchor -> await("the anchor", anchor));

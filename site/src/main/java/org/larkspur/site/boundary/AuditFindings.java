@@ -2,6 +2,7 @@ package org.larkspur.site.boundary;
 
 import java.util.List;
 import java.util.SortedMap;
+import org.larkspur.algebra.approval.Subject;
 
 /**
  * What an audit found.
@@ -9,6 +10,8 @@ import java.util.SortedMap;
  * @param site empty if no line was readable
  * @param anchor the line up to which an outside record vouches for the log, or 0
  * @param problems the first few of {@code problemCount}
+ * @param byPolicy the aggregates and masked rows, by the scripts that the site admitted at the time
+ * @param scripts for the hash of each script, the number of the first line that holds its text
  * @param refusals how often the site refused, by reason
  * @param refusedAnalysts the most often refused first
  */
@@ -21,13 +24,19 @@ public record AuditFindings(
         ReceiptTotals total,
         SortedMap<String, ReceiptTotals> byRecipient,
         SortedMap<String, ReceiptTotals> byAnalyst,
+        SortedMap<ScriptPolicy, ReceiptTotals> byPolicy,
         List<Job> jobs,
+        SortedMap<String, Long> scripts,
         SortedMap<String, Long> refusals,
         List<RefusedAnalyst> refusedAnalysts) {
 
     public record Problem(String place, String what) {}
 
-    public record Job(String analyst, String job, ReceiptTotals received) {}
+    /**
+     * @param policy the weakest under which the site served it
+     * @param scripts one, unless the log does not say or a coordinator has used the job's name for several
+     */
+    public record Job(String analyst, String job, ReceiptTotals received, ScriptPolicy policy, List<Subject> scripts) {}
 
     /**
      * A refusal tells something of a few rows, and a run of them can find one borrower's value. A job need not fail to

@@ -14,6 +14,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
@@ -30,6 +31,7 @@ public final class BoundaryLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BoundaryLog.class);
     private static final long FILE_BYTES = 8L << 20;
     private static final int MAX_WAITING = 16_384;
+    private static final int SCRIPTS_REMEMBERED = 4096;
 
     private record Entry(List<String> descriptions, byte[] message, CompletableFuture<Logged> receipt) {}
 
@@ -42,6 +44,9 @@ public final class BoundaryLog implements AutoCloseable {
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
     private final Thread writer;
+
+    /** The hashes of scripts whose text is on disk in an earlier line. */
+    private final Lru<String, Boolean> keptScripts = new Lru<>(SCRIPTS_REMEMBERED);
 
     private boolean closed;
     private boolean rotating;
@@ -77,7 +82,8 @@ public final class BoundaryLog implements AutoCloseable {
         List<String> descriptions = new ArrayList<>(releases.size());
         int length = 0;
         for (Release release : releases) {
-            descriptions.add(Line.describe(release));
+            descriptions.add(Line.describe(release)
+                    + release.script().map(this::describe).orElse(""));
             length = Math.addExact(length, release.payload().length);
         }
         ByteBuffer message = ByteBuffer.allocate(length);
@@ -89,7 +95,25 @@ public final class BoundaryLog implements AutoCloseable {
             }
             waiting.add(entry);
         }
+        for (Release release : releases) {
+            release.script().ifPresent(script -> {
+                var _ = entry.receipt().thenRun(() -> noteKept(script));
+            });
+        }
         return entry.receipt();
+    }
+
+    private String describe(OpenedScript script) {
+        synchronized (keptScripts) {
+            return Line.describe(
+                    script, keptScripts.find(script.subject().scriptSha256()).isEmpty());
+        }
+    }
+
+    private void noteKept(OpenedScript script) {
+        synchronized (keptScripts) {
+            keptScripts.keep(script.subject().scriptSha256(), true);
+        }
     }
 
     /** The last line that is on disk in both copies. */

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
@@ -57,6 +58,9 @@ record Line(byte[] bytes, String prev, LogHead head) {
             json.append(",\"step\":").append(stamp.step());
             json.append(",\"try\":").append(stamp.tryNumber());
             text(json, "version", purpose.version().name());
+            if (purpose.policy() != ScriptPolicy.NOT_RECORDED) {
+                text(json, "policy", purpose.policy().toString());
+            }
         } else {
             json.append(",\"analyst\":null,\"job\":null,\"attempt\":null,\"step\":null,\"try\":null,\"version\":null");
         }
@@ -69,6 +73,33 @@ record Line(byte[] bytes, String prev, LogHead head) {
         json.append(",\"bytes\":").append(release.payload().length);
         text(json, "sha256", Sha256.hex(release.payload()));
         return json.toString();
+    }
+
+    /** Continues the description of a line that opens a script. */
+    static String describe(OpenedScript script, boolean withText) {
+        StringBuilder json = new StringBuilder();
+        text(json, "script", script.subject().scriptSha256());
+        String args = script.subject().args().entrySet().stream()
+                .map(argument -> quoted(argument.getKey()) + ":" + quoted(argument.getValue()))
+                .collect(Collectors.joining(",", "{", "}"));
+        json.append(",\"args\":").append(args);
+        if (withText) {
+            json.append(",\"script_text\":").append(quoted(script.text()));
+        }
+        return json.toString();
+    }
+
+    /** In ASCII, so that no reader takes a character of an analyst's for the end of a line. */
+    private static String quoted(String value) {
+        StringBuilder json = new StringBuilder("\"");
+        for (char c : JsonStringEncoder.getInstance().quoteAsString(value)) {
+            if (c <= '~') {
+                json.append(c);
+            } else {
+                json.append("\\u").append(HexFormat.of().toHexDigits(c));
+            }
+        }
+        return json.append('"').toString();
     }
 
     static String describeLoss(String reason) {

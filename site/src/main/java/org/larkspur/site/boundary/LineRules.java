@@ -3,6 +3,7 @@ package org.larkspur.site.boundary;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.Optional;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.site.policy.SitePolicy;
 
 /** What a line may say, wherever it stands in the chain. */
@@ -16,6 +17,11 @@ final class LineRules {
                 || !line.path("bytes").isIntegralNumber()
                 || !texts(line, "time", "to", "sha256")) {
             return Optional.of("it does not say what left, when, and to whom");
+        }
+        if (line.has("script_text")
+                && !Sha256.hex(line.get("script_text").asText())
+                        .equals(line.path("script").asText())) {
+            return Optional.of("its script is not the one that its hash names");
         }
         return switch (line.path("kind").asText()) {
             case "control" ->

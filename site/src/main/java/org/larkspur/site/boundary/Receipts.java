@@ -5,11 +5,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.site.boundary.AuditFindings.RefusedAnalyst;
 
@@ -28,6 +31,10 @@ final class Receipts {
     private final SortedMap<String, ReceiptTotals> byAnalyst = new TreeMap<>();
     private final Map<Owner, ReceiptTotals> byJob = new LinkedHashMap<>();
     private final SortedMap<String, Long> refusals = new TreeMap<>();
+    private final SortedMap<ScriptPolicy, ReceiptTotals> byPolicy = new TreeMap<>();
+    private final Map<Owner, ScriptPolicy> policies = new HashMap<>();
+    private final Map<Owner, Set<Subject>> subjects = new HashMap<>();
+    private final SortedMap<String, Long> scripts = new TreeMap<>();
     private ReceiptTotals total = ReceiptTotals.NOTHING;
 
     void add(JsonNode line) {
@@ -47,11 +54,21 @@ final class Receipts {
         total = total.then(received);
         byRecipient.merge(line.path("to").asText(), received, ReceiptTotals::then);
         refusal.ifPresent(reason -> refusals.merge(reason, 1L, Long::sum));
+        boolean carriesData = !line.path("kind").asText().equals("control");
+        if (carriesData) {
+            byPolicy.merge(ScriptPolicy.of(line), received, ReceiptTotals::then);
+        }
         if (line.path("analyst").isTextual()) {
             Owner owner =
                     new Owner(line.get("analyst").asText(), line.path("job").asText());
             byAnalyst.merge(owner.analyst(), received, ReceiptTotals::then);
             byJob.merge(owner, received, ReceiptTotals::then);
+            if (carriesData || line.has("policy")) {
+                policies.merge(owner, ScriptPolicy.of(line), ScriptPolicy::weaker);
+            }
+            if (line.has("script")) {
+                addScript(owner, line);
+            }
             long step = line.path("step").asLong();
             int refused = refusal.isPresent() || what.equals(Release.WITHHELD) ? 1 : 0;
             Refused before = refusedJobs.getOrDefault(owner, new Refused(step, 0, false));
@@ -59,6 +76,16 @@ final class Receipts {
                 refusedJobs.put(
                         owner, new Refused(before.step, before.times + refused, before.wentOn || step != before.step));
             }
+        }
+    }
+
+    private void addScript(Owner owner, JsonNode line) {
+        SortedMap<String, String> args = new TreeMap<>();
+        line.path("args").forEachEntry((name, value) -> args.put(name, value.asText()));
+        Subject subject = new Subject(line.get("script").asText(), args);
+        subjects.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(subject);
+        if (line.has("script_text")) {
+            scripts.putIfAbsent(subject.scriptSha256(), line.path("seq").asLong());
         }
     }
 
@@ -77,7 +104,11 @@ final class Receipts {
             String site, LogHead head, long anchor, long problemCount, List<AuditFindings.Problem> problems) {
         List<AuditFindings.Job> jobs = byJob.entrySet().stream()
                 .map(job -> new AuditFindings.Job(
-                        job.getKey().analyst(), job.getKey().job(), job.getValue()))
+                        job.getKey().analyst(),
+                        job.getKey().job(),
+                        job.getValue(),
+                        policies.getOrDefault(job.getKey(), ScriptPolicy.NOT_RECORDED),
+                        List.copyOf(subjects.getOrDefault(job.getKey(), Set.of()))))
                 .sorted(Comparator.comparing(AuditFindings.Job::analyst))
                 .toList();
         return new AuditFindings(
@@ -89,7 +120,9 @@ final class Receipts {
                 total,
                 byRecipient,
                 byAnalyst,
+                byPolicy,
                 jobs,
+                scripts,
                 refusals,
                 refusedAnalysts());
     }

@@ -11,6 +11,7 @@ import org.larkspur.site.policy.SitePolicy;
  * @param to the receiving node
  * @param what a constant that tells a reader which sort of message this is, such as a refusal's name
  * @param minRows a verified lower bound on the rows behind any cell that has some
+ * @param script the one that this message agrees to serve. It stays in the log, and is not sent
  */
 public record Release(
         Kind kind,
@@ -20,7 +21,8 @@ public record Release(
         Optional<Lineage> fragment,
         long cells,
         OptionalLong minRows,
-        byte[] payload) {
+        byte[] payload,
+        Optional<OpenedScript> script) {
 
     /** The line with which this site tells a peer that its policy allows one masked exchange. */
     public static final String OWN_OPT_IN = "own opt-in";
@@ -46,6 +48,22 @@ public record Release(
         if (kind == Kind.CONTROL ? cells != 0 || minRows.isPresent() : purpose.isEmpty() || cells < 0) {
             throw new IllegalArgumentException("a control message has no cells, and cells must have a purpose");
         }
+    }
+
+    public Release(
+            Kind kind,
+            String to,
+            String what,
+            Optional<Purpose> purpose,
+            Optional<Lineage> fragment,
+            long cells,
+            OptionalLong minRows,
+            byte[] payload) {
+        this(kind, to, what, purpose, fragment, cells, minRows, payload, Optional.empty());
+    }
+
+    public Release opening(OpenedScript opened) {
+        return new Release(kind, to, what, purpose, fragment, cells, minRows, payload, Optional.of(opened));
     }
 
     public static Release aggregate(

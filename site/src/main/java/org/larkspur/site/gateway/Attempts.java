@@ -23,6 +23,7 @@ import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
@@ -137,6 +138,7 @@ final class Attempts {
                 ? new Lease(analyst, Optional.of(subject), pin.get(), memory.lastVerdicts)
                 : lease.handOver(pin.get(), Optional.of(subject));
         Optional.ofNullable(lastStepsOfEnded.remove(attempt)).ifPresent(step -> opened.noteStep(step, List.of()));
+        opened.serveUnder(policy.approvals());
         leases.put(attempt, opened);
         LOG.info(
                 "job {}: attempt {} of {} {} on version {}",
@@ -314,7 +316,9 @@ final class Attempts {
         suspects.begin(attempt.job());
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            ScreenedWork screening = ScreenedWork.of(request.work(), policy.approvals(), lease.subject());
+            Approvals approvals = policy.approvals();
+            lease.serveUnder(approvals);
+            ScreenedWork screening = ScreenedWork.of(request.work(), approvals, lease.subject());
             verdicts = screening.completed(evaluator.evaluate(
                     attempt,
                     lease.analyst(),

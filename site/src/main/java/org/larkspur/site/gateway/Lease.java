@@ -10,7 +10,9 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.Verdict;
+import org.larkspur.site.boundary.ScriptPolicy;
 import org.larkspur.site.memory.Quota;
+import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Snapshot;
 
@@ -30,6 +32,7 @@ final class Lease {
     private long renewedAt;
     private long nextStep;
     private boolean lapsed;
+    private volatile ScriptPolicy policy = ScriptPolicy.APPROVED;
 
     private volatile boolean ended;
 
@@ -51,6 +54,7 @@ final class Lease {
         next.read.addAll(read);
         next.renewedAt = renewedAt;
         next.nextStep = nextStep;
+        next.policy = policy;
 
         end();
         return next;
@@ -69,6 +73,17 @@ final class Lease {
 
     Optional<Lineage> subject() {
         return subject;
+    }
+
+    /** What was computed or kept while any script was admitted may still be in later answers, so that mark stays. */
+    void serveUnder(Approvals approvals) {
+        if (approvals.admitEverything()) {
+            policy = ScriptPolicy.ANY;
+        }
+    }
+
+    ScriptPolicy policy() {
+        return policy;
     }
 
     Snapshot snapshot() {

@@ -21,6 +21,7 @@ import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.MomentTables;
 import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 
@@ -57,15 +58,19 @@ final class OutgoingMessage {
 
     /** @param unannounced that of the pinned version, unless the coordinator has it from this link */
     static OutgoingMessage opened(
-            String to, Purpose purpose, Optional<CatalogAnnouncement> unannounced, long nextStep, LogHead head) {
+            String to,
+            Purpose purpose,
+            OpenedScript script,
+            Optional<CatalogAnnouncement> unannounced,
+            long nextStep,
+            LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
         unannounced.ifPresent(
                 announcement -> opened.setPinned(announcement.announced(head).encode()));
-        return control(
-                to,
-                "opened",
-                purpose,
+        byte[] reply = bytesOf(
                 stamped(purpose.stamp()).setVersion(purpose.version().name()).setOpened(opened));
+        return control(
+                Release.control(to, "opened", purpose, Optional.empty(), reply).opening(script));
     }
 
     static OutgoingMessage refusal(String to, Purpose purpose, Refusal refusal) {

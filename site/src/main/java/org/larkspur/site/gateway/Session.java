@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
@@ -23,6 +22,7 @@ import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
@@ -150,15 +150,27 @@ final class Session {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
+        OpenedScript script = new OpenedScript(subjectOf(open), open.getScript());
         refusals.granted(
                         attempts.open(
-                                open.getTerm(), stamp.attempt(), purpose.analyst(), subjectOf(open), datasets, resumed),
+                                open.getTerm(),
+                                stamp.attempt(),
+                                purpose.analyst(),
+                                script.subject().lineage(),
+                                datasets,
+                                resumed),
                         purpose)
                 .ifPresent(grant -> opened(
-                        new Purpose(purpose.analyst(), stamp, grant.value().version()), grant.lease()));
+                        new Purpose(
+                                purpose.analyst(),
+                                stamp,
+                                grant.value().version(),
+                                grant.lease().policy()),
+                        script,
+                        grant.lease()));
     }
 
-    private static Lineage subjectOf(Wire.Open open) {
+    private static Subject subjectOf(Wire.Open open) {
         Map<String, Object> args = new HashMap<>();
         open.getArgsMap()
                 .forEach((name, value) -> args.put(
@@ -169,10 +181,10 @@ final class Session {
                             case TRUTH -> value.getTruth();
                             case TEXT, KIND_NOT_SET -> value.getText();
                         }));
-        return Subject.of(open.getScript(), args).lineage();
+        return Subject.of(open.getScript(), args);
     }
 
-    private synchronized void opened(Purpose purpose, Lease lease) {
+    private synchronized void opened(Purpose purpose, OpenedScript script, Lease lease) {
         CatalogAnnouncement pinned = announcementOf(lease.snapshot());
         Optional<CatalogAnnouncement> believed = announced
                 .filter(last -> last.version().equals(pinned.version()))
@@ -183,7 +195,7 @@ final class Session {
             news = Optional.of(pinned);
             older.add(pinned.version(), pinned.outline());
         }
-        outbox.post(OutgoingMessage.opened(coordinator, purpose, news, lease.nextStep(), site.logHead()));
+        outbox.post(OutgoingMessage.opened(coordinator, purpose, script, news, lease.nextStep(), site.logHead()));
     }
 
     /** Listens to one link. All that comes on the bulk link is a sign of life. */

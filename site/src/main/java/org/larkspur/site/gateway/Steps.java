@@ -94,7 +94,7 @@ final class Steps {
                 .ifPresent(grant -> grant.value()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
-                                answer(purpose, fragments, verdicts, inFull, reuses);
+                                answer(purpose.under(grant.lease().policy()), fragments, verdicts, inFull, reuses);
                             }
                         })
                         .exceptionally(failure -> {

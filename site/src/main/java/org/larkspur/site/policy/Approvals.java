@@ -35,6 +35,10 @@ public final class Approvals {
         return new Approvals(false, bySubject);
     }
 
+    public boolean admitEverything() {
+        return everything;
+    }
+
     /** @param subject the lineage of a script with its arguments */
     public boolean admit(Lineage subject) {
         return everything || bySubject.containsKey(subject);

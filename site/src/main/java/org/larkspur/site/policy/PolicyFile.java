@@ -36,6 +36,12 @@ public final class PolicyFile {
         return last.approvals();
     }
 
+    public void warnIfOpen() {
+        if (!last.policy().needsApprovals()) {
+            LOG.warn("In {}, {}", file, SitePolicy.ANY_SCRIPT_WARNING);
+        }
+    }
+
     private Reading read(Optional<FileStamp> stamp) throws IOException {
         SitePolicy policy = JsonFile.read(file, SitePolicy.class);
         return new Reading(stamp, policy, policy.approvalsBeside(file));
@@ -47,6 +53,7 @@ public final class PolicyFile {
             try {
                 last = read(stamp);
                 LOG.info("The policy has changed");
+                warnIfOpen();
             } catch (IOException e) {
                 last = new Reading(stamp, last.policy().closed(), Approvals.NOTHING);
                 LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());

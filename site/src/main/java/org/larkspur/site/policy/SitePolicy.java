@@ -26,6 +26,10 @@ public record SitePolicy(
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
 
+    /** What the owner of a site that needs no approvals is told. */
+    public static final String ANY_SCRIPT_WARNING =
+            "\"scripts\" has \"*\", which admits any script, so analysts can read this site's rows. Name approvals instead: see 'larkspur approve'";
+
     private static final String ALL = "*";
 
     public static final SitePolicy OPEN =
