@@ -49,6 +49,9 @@ class ApproveCommandTest {
                 "r = sum(ifelse(x - m, x, 0))",
                 "r = sum(rowMaxs(cbind(x, x * m)))",
                 "r = max(x * m)",
+                "r = sum(ifelse(is.nan(x), m, x) ^ 2)",
+                "r = sum(replace(target = x, pattern = NaN, replacement = m) ^ 2)",
+                "r = sum((ifelse(is.nan(x), 0, x) + is.nan(x) * m) ^ 2)",
                 "v = x; while (sum(v) < 9) { v = v * x + mean(v) }; r = sum(v)",
                 "r = 0; if (m > 0) { r = sum(x) } else { r = sum(x > m) }",
                 "r = 0; i = 1; while (i < m) { r = sum(x > i); i = i + 1 }",
@@ -64,7 +67,7 @@ class ApproveCommandTest {
                 "r = sum(x > 5000) / m",
                 "r = sum((x - m) * (x > 5000))",
                 "r = mean(((x - m) / sd(x)) ^ 4)",
-                "r = sum(ifelse(is.nan(x), m, x) ^ 2)",
+                "r = sum((ifelse(is.nan(x), 0, x) - m) ^ 2)",
                 "r = 0; if (m > 0) { r = sum(log(x)) }",
                 "w = matrix(0, 2, 1); A = cbind(x, x ^ 2); while (sum(w) < 9) { w = w - t(A) %*% (A %*% w - x) }; r = sum(w)"
             })

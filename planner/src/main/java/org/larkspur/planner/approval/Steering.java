@@ -139,7 +139,14 @@ final class Steering {
                     RowOp.Keep _,
                     RowOp.Recall _ -> Optional.empty();
         };
-        return hazard.or(() -> named("a polynomial of high degree", result.degree > MOST_DEGREE));
+        return hazard.or(() -> named("a column's missing cells", marksGaps(use.node)))
+                .or(() -> named("a polynomial of high degree", result.degree > MOST_DEGREE));
+    }
+
+    /** The gate lets missing cells be filled however few they are, so moving what fills them moves those rows alone. */
+    private static boolean marksGaps(RowExpr node) {
+        return node.inputs().stream()
+                .anyMatch(input -> input.op().unperturbed().equals(new RowOp.Unary(UnaryOp.IS_NAN)));
     }
 
     private static Optional<String> named(String what, boolean isHazard) {
