@@ -25,6 +25,6 @@ The job then falls back on a pass, which counts exactly. A masked product has no
 
 A stacked product
 holds 8 numbers for each cell, or 12 if shifted, where it held 6, so the largest falls from 2.4 million cells to 1.8 or 1.3 million. Sparse columns at small
-sites are counted exactly more often. Speed was not measured.
+sites are counted exactly more often. Speed was not measured. The burst on 200,000 rows, whose smallest lenders are the likeliest to be refused, completed all 200 jobs.
 
 **What is left.** Where a cell has barely 50 terms, little is asked of the rest: 2e-7 of the leading terms at 55, and the whole share from 99. Known terms of full size still hide a row: see [0601](0601-only-the-policy-stops-an-analyst.md).
