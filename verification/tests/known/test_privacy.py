@@ -1,10 +1,6 @@
 """Rows, and sums of a few, that reach someone who should not see them."""
 
-import stat
-from pathlib import Path
-
 import numpy as np
-import pytest
 
 from ...harness.data import key_of, write_csv
 from .. import expect
@@ -55,15 +51,3 @@ def test_a_member_cannot_read_the_row_that_two_groups_share(start, tmp_path):
 
     _, at_zero = np.polyfit(*zip(before, after, strict=True), 1)
     assert abs(at_zero - tables.SALARY[900]) > 0.01, "south has read a salary of north's"
-
-
-@known_issue("S8: a node's state is made with the umask's modes, which let every local user read it")
-@pytest.mark.parametrize("node", ["north", "coordinator-1"])
-def test_other_users_cannot_read_a_nodes_state(shared, node):
-    def readable(path: Path) -> list[str]:
-        mode = path.stat().st_mode
-        if stat.S_ISDIR(mode):
-            return [name for child in path.iterdir() for name in readable(child)] if mode & stat.S_IXOTH else []
-        return [path.name] if mode & stat.S_IROTH else []
-
-    assert readable(Path(shared.nodes[node]["dir"])) == []

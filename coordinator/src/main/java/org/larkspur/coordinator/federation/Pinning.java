@@ -71,6 +71,7 @@ final class Pinning {
                 throw new PinnedVersionLost(site);
             }
         }
+        from.versions().forEach(trips::pinned);
         SortedMap<SiteId, Announcement> pinned =
                 pin(new TreeSet<>(from.versions().keySet()), from.versions());
         pinned.forEach((site, announcement) -> {
@@ -99,13 +100,17 @@ final class Pinning {
                         switch (outcome) {
                             case SiteReply.Opened(Announcement announcement, long nextStep) -> {
                                 pinned.put(site, announcement);
+                                trips.pinned(site, announcement.version());
                                 stepsSeen = Math.max(stepsSeen, nextStep);
                             }
                             case SiteReply.Refused(Refusal refusal)
                             when refusal == Refusal.VERSION_GONE -> throw new PinnedVersionLost(site);
                             case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
-                            case SiteReply.Answered _, SiteReply.Shared _, SiteReply.Busy _, SiteReply.CopyLost _ ->
-                                throw RoundTripFailures.misbehaved(site);
+                            case SiteReply.Answered _,
+                                    SiteReply.Shared _,
+                                    SiteReply.PeerLost _,
+                                    SiteReply.Busy _,
+                                    SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
                         }
                     });
         }

@@ -28,6 +28,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.larkspur.protocol.PeriodicTask;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.PrivateFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ final class Replica implements Closeable {
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
 
     private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
+    private static final Duration BETWEEN_COMPARISONS = Duration.ofSeconds(1);
     private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
     /** A candidate asks for votes at least once in each election timeout. */
@@ -59,12 +61,15 @@ final class Replica implements Closeable {
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
     private Scrubber scrubber;
+    private StateComparison comparison;
     private RaftServer server;
     private RaftServer.Division raft;
 
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
         folder = LedgerFolder.in(config.stateDir());
+        PrivateFolder.forOwner(config.stateDir());
+        PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());
         mark = own(new HighWaterMark(config.markDir()));
         recoveryGuard = new RecoveryGuard(mark);
@@ -77,6 +82,8 @@ final class Replica implements Closeable {
             scrubber = new Scrubber(machine, clients.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
+            comparison = new StateComparison(machine, clients.values(), folder);
+            own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
             watchProgress();
         } catch (IOException | RuntimeException e) {
             close();
@@ -117,7 +124,7 @@ final class Replica implements Closeable {
     }
 
     boolean hasStopped() {
-        return !info().isAlive() || machine.hasLogFailed() || progress.hasStalled();
+        return !info().isAlive() || machine.hasLogFailed() || progress.hasStalled() || comparison.isOutvoted();
     }
 
     boolean hasCaughtUp() {
@@ -235,7 +242,7 @@ final class Replica implements Closeable {
         List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
-        machine = new LedgerMachine(config.retention(), recoveryGuard);
+        machine = new LedgerMachine(config, recoveryGuard);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))

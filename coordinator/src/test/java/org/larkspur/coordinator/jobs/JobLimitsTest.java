@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
@@ -98,6 +99,23 @@ class JobLimitsTest {
     }
 
     @Test
+    void aResumedJobThatComputesWhileItsLeadersDieIsFailedByName() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY))) {
+            Node node = cluster.leader();
+            String id = node.ada().submit("{'script': 'persist', 'args': {'stores': 1}}");
+            for (int leader : List.of(1, 2, 3, 4)) {
+                await().until(() -> cluster.engine.started.size() == leader);
+                node.stop();
+                node.start();
+            }
+
+            assertThat(cluster.leader().ada().awaitEnd(id).at("/error/message").asText())
+                    .contains("the leader was lost");
+            assertThat(cluster.engine.started).hasSize(4);
+        }
+    }
+
+    @Test
     void aJobThatFillsTheHeapFailsByNameAtOnce() throws IOException {
         try (Coordinators cluster = start(JobLimits.STANDARD)) {
             Analyst ada = cluster.leader().ada();
@@ -118,7 +136,7 @@ class JobLimitsTest {
 
     @Test
     void noJobMayOverdrawBeyondWhatTheHeapHolds() throws InterruptedException {
-        try (JobMemory.Account account = new JobMemory(80, 800).open()) {
+        try (JobMemory.Account account = new JobMemory(80, 800).open(new AnalystId("ada"))) {
             account.hold("matrices", 100);
 
             assertThatThrownBy(() -> account.hold("answers", 1)).hasMessageContaining("has for one job");

@@ -1,6 +1,7 @@
 package org.larkspur.planner.physical;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.Materialization;
 import org.larkspur.planner.linear.Bilinear;
@@ -35,6 +37,7 @@ public final class Lowering {
     final SiteGroups groups;
     final RowMemo<RowTraits> traits = RowTraits.memo();
     final RewriteRules rules;
+    private final Rounding rounding;
     private final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
@@ -45,6 +48,7 @@ public final class Lowering {
     public Lowering(SiteGroups groups, Rounding rounding) {
         this.groups = groups;
         this.rules = new RewriteRules(traits, groups, rounding);
+        this.rounding = rounding;
         this.hoistGram = new HoistGram(traits, groups);
         this.separateSites = new SeparateSites(groups);
     }
@@ -56,7 +60,7 @@ public final class Lowering {
                     Fragment written = demand.fragment();
                     List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
-                            : SplitTerms.of(demand, groups);
+                            : SplitTerms.of(demand, groups, rounding);
                     if (terms.isEmpty()) {
                         return Stream.of(demand);
                     }
@@ -67,6 +71,7 @@ public final class Lowering {
     }
 
     public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
+        PlanningBudget.check();
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
@@ -75,10 +80,11 @@ public final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
-        // Across sites there is no other way to compute it, and so nothing to fall back on.
-        Set<Bound> ofWeights =
-                bilinear.filter(_ -> !pieces.isEmpty()).map(hoistGram::premises).orElse(Set.of());
-        if (!ofWeights.isEmpty() && !stages.contains(Stage.LOGICAL)) {
+        Set<Bound> ofWeights = bilinear.map(found ->
+                        pieces.isEmpty() ? hoistGram.premisesAcrossSites(fragment, found) : hoistGram.premises(found))
+                .orElse(Set.of());
+        // Across sites there is no other way to compute it, so there the premises stay, and must hold.
+        if (!ofWeights.isEmpty() && !pieces.isEmpty() && !stages.contains(Stage.LOGICAL)) {
             return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
         }
         premises.addAll(ofWeights);
@@ -115,9 +121,8 @@ public final class Lowering {
                     .needs()
                     .forEach(need -> tables.merge(need.key(), need, Coverage::union));
         }
-        List<MaskedProduct> products = tables.values().stream()
-                .flatMap(table -> masked(table).stream())
-                .toList();
+        Map<Fragment.Moments, MaskedProduct> products = new LinkedHashMap<>();
+        tables.values().forEach(table -> masked(table).ifPresent(product -> products.put(table.fragment(), product)));
         return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
                 .at(first.origin().line());
     }

@@ -18,8 +18,9 @@ import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.protocol.disk.PrivateFolder;
+import org.larkspur.site.store.DiskWatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ public final class BoundaryLog implements AutoCloseable {
     private final List<LogCopy> copies = new ArrayList<>();
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
+    private final DiskWatch disks = new DiskWatch();
     private final Thread writer;
 
     /** The hashes of scripts whose text is on disk in an earlier line. */
@@ -54,6 +56,7 @@ public final class BoundaryLog implements AutoCloseable {
     private boolean hadOlderSegment;
     private volatile LogHead head;
     private volatile boolean failing;
+    private volatile Optional<LinesLostException> lostSegments = Optional.empty();
     private final AtomicLong commits = new AtomicLong();
 
     /** @throws LinesLostException if lines are lost from both copies, in which case the site must not serve */
@@ -123,7 +126,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     /**
      * Whether the log passed through this line. If not, both copies were rolled back, and the site must not serve. An
-     * earlier line that neither copy has any more is archived, and left to the audit. So is one from before a recorded loss.
+     * earlier line that neither copy has any more is left to {@link KeptSegments} and the audit. So is one from before a recorded loss.
      *
      * @throws UncheckedIOException if a copy that may have the line cannot be read
      */
@@ -157,9 +160,26 @@ public final class BoundaryLog implements AutoCloseable {
         return !contradicted;
     }
 
+    /** Nothing is written, and so nothing leaves, from a check that finds a loss until one that finds none. */
+    public void check(KeptSegments segments) {
+        try {
+            lostSegments = segments.loss();
+        } catch (IOException e) {
+            LOG.warn("The boundary log's old segments could not be checked: {}", e.toString());
+        }
+    }
+
+    public Optional<LinesLostException> lostSegments() {
+        return lostSegments;
+    }
+
     /** Whether the last attempt to write failed. */
     public boolean failing() {
         return failing;
+    }
+
+    public DiskWatch diskWatch() {
+        return disks;
     }
 
     /** How many groups of lines have been synced since the start. */
@@ -195,7 +215,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     private void seal() throws IOException {
         for (LogFolder folder : folders) {
-            Durable.createFolder(folder.path());
+            PrivateFolder.forOwnerAndGroup(folder.path());
             JsonFile.write(folder.seal(), head);
         }
     }
@@ -264,7 +284,7 @@ public final class BoundaryLog implements AutoCloseable {
     }
 
     private void commitOrFail(List<Entry> group) {
-        try {
+        try (var _ = disks.begin()) {
             commit(group);
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             if (!failing) {
@@ -284,6 +304,10 @@ public final class BoundaryLog implements AutoCloseable {
 
     private void commit(List<Entry> group) throws IOException {
         putInPlace();
+        Optional<LinesLostException> lost = lostSegments;
+        if (lost.isPresent()) {
+            throw lost.get();
+        }
         rotateIfDue();
         String time = Line.time(Instant.now());
         String inGroup = Line.describeGroup(head.seq() + 1);

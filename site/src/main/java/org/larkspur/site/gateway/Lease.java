@@ -19,7 +19,7 @@ import org.larkspur.site.store.Snapshot;
 /** One attempt's claim on this site: a pinned version, and whatever the scan keeps for it. */
 final class Lease {
     /** What determines a step's verdicts, given the lease's version. */
-    record Question(long step, int threshold, List<Lineage> fragments) {}
+    record Question(long step, int threshold, Approvals approvals, List<Lineage> fragments) {}
 
     private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {}
 
@@ -31,6 +31,7 @@ final class Lease {
     private final Set<DatasetName> read = new HashSet<>();
     private long renewedAt;
     private long nextStep;
+    private int lastThreshold = Integer.MAX_VALUE;
     private boolean lapsed;
     private volatile ScriptPolicy policy = ScriptPolicy.APPROVED;
 
@@ -55,6 +56,7 @@ final class Lease {
         next.renewedAt = renewedAt;
         next.nextStep = nextStep;
         next.policy = policy;
+        next.lastThreshold = lastThreshold;
 
         end();
         return next;
@@ -108,6 +110,13 @@ final class Lease {
     void noteStep(long step, List<DatasetName> datasets) {
         nextStep = Math.max(nextStep, step + 1);
         read.addAll(datasets);
+    }
+
+    /** @return whether the attempt's last step was judged under a lower one */
+    boolean noteThreshold(int threshold) {
+        boolean raised = threshold > lastThreshold;
+        lastThreshold = threshold;
+        return raised;
     }
 
     long nextStep() {

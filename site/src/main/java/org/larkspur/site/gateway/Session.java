@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
@@ -80,7 +81,9 @@ final class Session {
     }
 
     boolean isOver() {
-        return outbox.isClosed() || listeners.stream().anyMatch(LinkListener::hasWaitedTooLong);
+        return outbox.isClosed()
+                || outbox.holdsARevokedReply()
+                || listeners.stream().anyMatch(LinkListener::hasWaitedTooLong);
     }
 
     void close() {
@@ -117,10 +120,15 @@ final class Session {
             close();
             return;
         }
-        attempts.renew(
-                beat.getTerm(),
-                beat.getLeasesList().stream().map(Identifiers::decode).toList(),
-                beat.getNamesAll());
+        List<AttemptId> running =
+                beat.getLeasesList().stream().map(Identifiers::decode).toList();
+        Map<AttemptId, DataVersion> versions = new HashMap<>();
+        for (int i = 0; i < Math.min(running.size(), beat.getVersionsCount()); i++) {
+            if (!beat.getVersions(i).isEmpty()) {
+                versions.put(running.get(i), new DataVersion(beat.getVersions(i)));
+            }
+        }
+        attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
         admitted = true;
         announce();
         heartbeats.answer(beat, attempts.fence());
