@@ -354,8 +354,11 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0593](0593-a-try-at-prediction-harmed-the-job.md) | A try at prediction failed or stalled a good job (H23) |
 | [0594](0594-a-reply-that-stops-halfway.md) | A reply that stops halfway (H24) |
 | [0595](0595-a-torn-tail-with-a-hole.md) | A torn tail with a hole in it |
+| [0601](0601-only-the-policy-stops-an-analyst.md) | Only the policy stops an analyst |
+| [0602](0602-rows-that-contribute-next-to-nothing.md) | Rows that contribute next to nothing |
 | [0603](0603-a-step-names-its-script.md) | A step names its script |
 | [0604](0604-approving-text-and-dates.md) | Approving scripts on text and dates |
+| [0605](0605-values-that-other-members-can-move.md) | Values that other members can move |
 | [0606](0606-a-policy-binds-work-under-way.md) | A policy binds work that is under way |
 | [0607](0607-strangers-at-a-port.md) | S7: strangers could use up a port |
 | [0608](0608-state-is-private.md) | S8: a node's state is private to its user |
