@@ -63,6 +63,7 @@ public record SiteNode(
         }
         config.makeFoldersPrivate();
         PolicyFile policy = new PolicyFile(config.policyFile());
+        policy.warnIfOpen();
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         KeptSegments segments = config.keptSegments();
         log.check(segments);

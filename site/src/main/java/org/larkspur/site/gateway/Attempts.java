@@ -146,6 +146,7 @@ final class Attempts {
                 ? new Lease(analyst, Optional.of(subject), pin.get(), memory.lastVerdicts)
                 : lease.handOver(pin.get(), Optional.of(subject));
         Optional.ofNullable(lastStepsOfEnded.remove(attempt)).ifPresent(step -> opened.noteStep(step, List.of()));
+        opened.serveUnder(policy.approvals());
         leases.put(attempt, opened);
         LOG.info(
                 "job {}: attempt {} of {} {} on version {}",
@@ -336,6 +337,7 @@ final class Attempts {
         suspects.begin(attempt.job());
         CompletableFuture<List<Verdict>> verdicts;
         try {
+            lease.serveUnder(question.approvals());
             ScreenedWork screening = ScreenedWork.of(request.work(), question.approvals(), lease.subject());
             verdicts = screening.completed(evaluator.evaluate(
                     attempt,
