@@ -10,14 +10,21 @@ import org.larkspur.algebra.Lineage;
  * @param retained the attempt's kept values that are still of use; the site frees all others once the work is done,
  *     those that it has just been asked to keep included
  */
-public record Work(List<Fragment> fragments, Set<Lineage> retained) {
+public record Work(List<Fragment> fragments, Set<Lineage> retained, List<RangeCheck> checks) {
+    public Work(List<Fragment> fragments, Set<Lineage> retained) {
+        this(fragments, retained, List.of());
+    }
+
+    /** Checks of other fragments than its own are dropped. */
     public Work {
+        List<Fragment> own = fragments;
+        checks = checks.stream().filter(check -> own.contains(check.fragment())).toList();
         fragments = List.copyOf(fragments);
         retained = Set.copyOf(retained);
     }
 
-    /** Some of its fragments, as a step of their own. */
+    /** Some of its fragments with their checks, as a step of their own. */
     public Work part(List<Fragment> some, Set<Lineage> retainedAfter) {
-        return new Work(some, retainedAfter);
+        return new Work(some, retainedAfter, checks);
     }
 }

@@ -17,6 +17,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
@@ -138,8 +139,13 @@ final class RoundTrip {
         return work;
     }
 
+    /** Ranges are checked on whole recipes. */
     private Work workOf(List<Fragment> fragments, UnaryOperator<Fragment> form) {
-        return new Work(fragments.stream().map(form).toList(), keeping.retained());
+        List<RangeCheck> checks = questions.values().stream()
+                .flatMap(question -> question.checks().stream())
+                .toList();
+        return new Work(
+                checks.isEmpty() ? fragments.stream().map(form).toList() : fragments, keeping.retained(), checks);
     }
 
     /** Returns the sites that no longer hold a value that they were asked to recall. */

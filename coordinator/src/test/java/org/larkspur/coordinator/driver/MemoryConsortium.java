@@ -23,6 +23,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
@@ -35,6 +36,10 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ranges.CellWidths;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.RangedRecipe;
 
 /** Lenders and a partner in this process. They compute plainly, hold kept values, and withhold rare cells. */
 final class MemoryConsortium implements Consortium {
@@ -50,8 +55,10 @@ final class MemoryConsortium implements Consortium {
     final Map<SiteId, Map<Lineage, RowExpr>> kept = new HashMap<>();
     final Map<SiteId, List<Fragment>> received = new HashMap<>();
     boolean sharesTables;
+    boolean admitsRangeChecks = true;
     SiteRates rates = SiteRates.ASSUMED;
     int roundTrips;
+    int rangeChecks;
     int mostKept;
     int largestRecipe;
     Predicate<Fragment> refuses = _ -> false;
@@ -161,14 +168,45 @@ final class MemoryConsortium implements Consortium {
     private List<Answer> serve(SiteId site, Work work) {
         Map<Lineage, RowExpr> held = kept.computeIfAbsent(site, _ -> new HashMap<>());
         Map<Lineage, RowExpr> before = Map.copyOf(held);
+        rangeChecks += work.checks().size();
         received.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(work.fragments());
         boolean refused = tooLarge.test(work);
         List<Answer> answers = work.fragments().stream()
-                .map(fragment -> refused ? Refusal.TOO_LARGE : answer(site, fragment, before, held))
+                .map(fragment -> {
+                    if (refused) {
+                        return Refusal.TOO_LARGE;
+                    }
+                    List<RangeCheck> checks = work.checks().stream()
+                            .filter(check -> check.fragment().equals(fragment) && !refuses.test(fragment))
+                            .toList();
+                    if (!checks.isEmpty() && !admitsRangeChecks) {
+                        return Refusal.NOT_ADMITTED;
+                    }
+                    return checks.stream().anyMatch(check -> fails(check, sites.get(site)))
+                            ? Refusal.ROUNDING_DECIDES
+                            : answer(site, fragment, before, held);
+                })
                 .toList();
         held.keySet().retainAll(work.retained());
         mostKept = Math.max(mostKept, held.size());
         return answers;
+    }
+
+    private static boolean fails(RangeCheck check, Map<DatasetName, Matrix> data) {
+        RangedRecipe recipe = new RangedRecipe(check);
+        List<Matrix> filters = recipe.cohort().filters().stream()
+                .map(filter -> PlainEvaluator.rows(filter, data))
+                .toList();
+        int[] members = IntStream.range(0, data.get(recipe.cohort().base()).rows())
+                .filter(row -> filters.stream().allMatch(filter -> filter.get(row, 0) != 0))
+                .toArray();
+        CellWidths widths = new CellWidths(check);
+        RangedMatrix[] roots = recipe.roots(members.length, leaf -> {
+            Matrix all = PlainEvaluator.rows(recipe.leaves().get(leaf), data);
+            return Cellwise.tabulate(members.length, all.cols(), (row, col) -> all.get(members[row], col));
+        });
+        widths.add(roots, check.fragment().operands().size(), members.length);
+        return widths.exceed(check.allowance());
     }
 
     private Answer answer(SiteId site, Fragment fragment, Map<Lineage, RowExpr> before, Map<Lineage, RowExpr> held) {

@@ -1,13 +1,16 @@
 package org.larkspur.language.machine;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.Fork;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Call;
 import org.larkspur.language.builtin.Conversions;
@@ -37,6 +40,7 @@ final class Machine {
     private final List<CallFrame> frames;
     private final List<Value> stack;
     private final BranchHistory history;
+    private final Map<Instruction[], BitSet> loops;
 
     Machine(Program program, Map<String, Object> args, Graph graph) {
         this.program = program;
@@ -45,6 +49,7 @@ final class Machine {
         this.frames = new ArrayList<>(List.of(new CallFrame(program.main())));
         this.stack = new ArrayList<>();
         this.history = new BranchHistory(program.branches());
+        this.loops = new IdentityHashMap<>();
     }
 
     Machine(Machine original) {
@@ -55,6 +60,7 @@ final class Machine {
         frames.replaceAll(CallFrame::copy);
         stack = new ArrayList<>(original.stack);
         history = new BranchHistory(original.history);
+        loops = original.loops;
     }
 
     boolean hasEnded() {
@@ -111,6 +117,10 @@ final class Machine {
         history.record(branch, outcome);
         CallFrame frame = frames.getLast();
         frame.position = outcome ? frame.position + 1 : branch.otherwise();
+    }
+
+    Fork.Visit nextVisit(Instruction.Branch branch) {
+        return history.nextVisit(branch);
     }
 
     Optional<Boolean> predict(Instruction.Branch branch) {
@@ -205,6 +215,23 @@ final class Machine {
 
     int position() {
         return frames.getLast().position;
+    }
+
+    /** Whether the next instruction is in a loop's test or body, or is called from there. */
+    boolean isInLoop() {
+        CallFrame frame = frames.getLast();
+        return loops.computeIfAbsent(frame.routine.code(), Machine::loopsOf).get(frame.position)
+                || (frames.size() > 1 && isCalledFromLoop());
+    }
+
+    private static BitSet loopsOf(Instruction[] code) {
+        BitSet inLoop = new BitSet();
+        for (int at = 0; at < code.length; at++) {
+            if (code[at] instanceof Instruction.Repeat loop) {
+                inLoop.set(loop.target(), at + 1);
+            }
+        }
+        return inLoop;
     }
 
     boolean isCalledFromLoop() {

@@ -96,6 +96,14 @@ public final class Lowering {
         return new LiveValue(line, materialization.at(line), cohort -> rules.apply(stages, cohort, value));
     }
 
+    public List<Fragment> sumsOfParts(Fragment aggregate) {
+        return separateSites.sumsOfParts(aggregate);
+    }
+
+    public SiteGroups groups() {
+        return groups;
+    }
+
     public boolean canConfirm(Bound premise) {
         return rules.canConfirm(premise);
     }

@@ -1,0 +1,247 @@
+package org.larkspur.accuracy.ranges;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ranges.Range;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.SolverRanges;
+import org.larkspur.kernels.ranges.SumRanges;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+
+/**
+ * Gives one replay its aggregates' ranges, and judges its outputs. No site tells a width, so the full range is measured: it
+ * is as far as the perturbed runs would have gone with errors of {@link SumRanges#MOST_PLACES} last places. That is sound
+ * where the recipe is nearly linear. Where it may not be, the sites are to confirm that no kink in the rows reaches further
+ * than the amplified runs did.
+ */
+public final class MeasuredRanges implements RangeObserver {
+    private static final double PLACE = Math.ulp(1.0);
+    private static final int ALLOWED_PLACES = 8192;
+    private static final double SMALL_KINK = 0x1p-32;
+    private static final double KINK_OF_A_PART = 0x1p-36;
+    private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
+
+    /** Loops may take half of each, so that they leave room for what follows them. */
+    private static final int MOST_CHECKS = 1024;
+
+    /** A loop that takes a column at a time has a new aggregate in each turn, and its curves are checked in only so many. */
+    private static final int FEW_CHECKS = 16;
+
+    private static final long MOST_CELLS_OF_CHECKS = 1 << 21;
+
+    private static final String HINT = "Compare with a margin, put a threshold between two possible values, and do not "
+            + "divide by, or take the root of, what may be zero. Print a residual that should be zero, and do not write it.";
+
+    /** What the sites have said of a check. */
+    public enum Finding {
+        CONFIRMED,
+        REFUTED,
+        /** They could not be asked, or refused for another reason. */
+        UNKNOWN
+    }
+
+    private final AggregateHistory history;
+    private final double tolerance;
+    private final Assumptions assumptions;
+    private final Function<Fragment, List<Fragment>> parts;
+    private final Function<Lineage, Finding> findings;
+    private final BroadcastRanges broadcasts = new BroadcastRanges();
+    private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
+    private final Map<Lineage, WantedCheck> wholeSums = new LinkedHashMap<>();
+    private final Map<AggregateHistory.Kind, Turns> turnsSeen = new HashMap<>();
+    private long cellsOfChecks;
+
+    /**
+     * @param parts gives the sums that are checked in place of an aggregate over several groups of sites
+     * @param findings by the lineage of a check
+     */
+    public MeasuredRanges(
+            AggregateHistory history,
+            double tolerance,
+            Assumptions assumptions,
+            Function<Fragment, List<Fragment>> parts,
+            Function<Lineage, Finding> findings) {
+        this.parts = parts;
+        this.assumptions = assumptions;
+        this.history = history;
+        this.tolerance = tolerance;
+        this.findings = findings;
+    }
+
+    /** The checks that the replay has relied on. */
+    public List<WantedCheck> wanted() {
+        return new ArrayList<>(wanted.values());
+    }
+
+    /** The checks that would tell whether the sums that came out whole are exact. */
+    public List<WantedCheck> wholeSums() {
+        return new ArrayList<>(wholeSums.values());
+    }
+
+    @Override
+    public boolean relatesErrors() {
+        return assumptions.relatesErrors();
+    }
+
+    @Override
+    public boolean proves() {
+        return false;
+    }
+
+    @Override
+    public void broadcasts(RangedMatrix value, Optional<Matrix> errors) {
+        broadcasts.add(value, errors);
+    }
+
+    @Override
+    public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
+        AggregateHistory.Entry entry = history.entryOf(aggregate);
+        Turns turns = place.inLoop()
+                ? turnsSeen.computeIfAbsent(AggregateHistory.Kind.of(place.line(), aggregate), _ -> new Turns())
+                : new Turns();
+        if (assumptions.refuted().contains(aggregate.lineage())) {
+            turns.refute();
+        }
+        boolean late = place.restsOnLoop() && turns.passesOverNext();
+        boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
+        Matrix allowance = allowance(entry, answer, kinked);
+        Optional<RangeCheck> check =
+                late ? Optional.empty() : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
+        Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
+                ? Hazard.SMOOTH
+                : turns.isFirst() && wanted.size() < FEW_CHECKS ? Hazard.CURVE : Hazard.JUMP;
+        if (check.isPresent() && !mayTrust(check.get(), place, mildestChecked)) {
+            return RangedMatrix.anything(answer);
+        }
+        boolean rounds = !(aggregate instanceof Fragment.Extremes)
+                || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
+        Optional<Matrix> doubts = late ? Optional.empty() : doubts(aggregate, entry, place);
+        // Products are left out, or every ill-conditioned fit to whole columns would need a check at the sites.
+        boolean kinksWholeSums = assumptions.kinksWholeSums() && aggregate instanceof Fragment.Sums;
+        boolean squares = Squares.areSummedBy(aggregate);
+        boolean gram = Squares.areOnTheDiagonalOf(aggregate);
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
+        for (int cell = 0; cell < answer.values().length; cell++) {
+            double value = answer.values()[cell];
+            double radius = SumRanges.MOST_PLACES * entry.moved(cell);
+            radius = place.restsOnLoop() ? turns.radiusIfCarried(value, radius) : radius;
+            if (Double.isInfinite(radius) && !place.restsOnLoop()) {
+                ranges.both(cell, Range.ANYTHING);
+            } else if (Double.isFinite(value)) {
+                boolean doubted = doubts.isPresent() && doubts.get().values()[cell] == 0;
+                boolean inexact =
+                        (rounds && value != Math.rint(value) && !broadcasts.isExactExtreme(aggregate, cell, value))
+                                || doubted;
+                radius = Math.max(radius, inexact ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
+                boolean neverNegative =
+                        (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
+                double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
+                double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
+                ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
+                kink += doubted && kinksWholeSums ? radius : 0;
+                ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
+            }
+        }
+        RangedMatrix measured = ranges.build();
+        turns.note(measured);
+        return broadcasts.traced(aggregate, measured);
+    }
+
+    /** Zero in each whole cell that is not to be taken for exact. */
+    private Optional<Matrix> doubts(Fragment aggregate, AggregateHistory.Entry entry, Place place) {
+        if (wholeSums.size() == MOST_CHECKS || !WholeSums.areInDoubt(aggregate, entry)) {
+            return Optional.empty();
+        }
+        Matrix allowance = WholeSums.allowance(entry.answer(), entry);
+        // The errors of broadcast values have been measured.
+        Optional<RangeCheck> check = new BroadcastRanges().checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
+        check.ifPresent(found -> wholeSums.put(aggregate.lineage(), new WantedCheck(found, place.line())));
+        return check.filter(_ -> assumptions.isRounded().test(aggregate.lineage()))
+                .map(RangeCheck::allowance);
+    }
+
+    private boolean mayTrust(RangeCheck check, Place place, Hazard mildestChecked) {
+        Hazard hazard = Hazard.of(check);
+        if (hazard.compareTo(mildestChecked) < 0) {
+            return true;
+        }
+        // The ranges have only narrowed since, unless they have been given a kink.
+        if (assumptions.confirmed().contains(check.fragment().lineage())
+                && check.steps().stream().noneMatch(RangeCheck.Step::hasKink)) {
+            return true;
+        }
+        boolean trusted = true;
+        for (Fragment part : parts.apply(check.fragment())) {
+            trusted &= broadcasts
+                    .checkOf(part, RangeCheck.Scope.SHARE_OF_KINK, Matrix.scalar(KINK_OF_A_PART))
+                    .map(ofPart -> mayTrust(ofPart, place, mildestChecked))
+                    .orElse(true);
+        }
+        Lineage name = check.lineage();
+        int share = place.inLoop() ? 2 : 1;
+        WantedCheck one = new WantedCheck(check, place.line());
+        if (wanted.size() < MOST_CHECKS / share
+                && cellsOfChecks + one.cells() <= MOST_CELLS_OF_CHECKS / share
+                && !wanted.containsKey(name)) {
+            wanted.put(name, one);
+            cellsOfChecks += one.cells();
+        }
+        return trusted
+                && switch (wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN) {
+                    case CONFIRMED -> true;
+                    case REFUTED -> false;
+                    case UNKNOWN ->
+                        hazard != Hazard.KINK
+                                && !assumptions
+                                        .refuted()
+                                        .contains(check.fragment().lineage());
+                };
+    }
+
+    private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer, boolean kinked) {
+        return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
+            double size = Math.abs(answer.get(row, col));
+            double measured = ALLOWED_PLACES * Math.max(entry.moved(row * answer.cols() + col), PLACE * size);
+            return Double.isFinite(size)
+                    ? Math.max(measured, kinked ? SMALL_KINK * size : 0)
+                    : RangeCheck.ANY_FINITE_WIDTH;
+        });
+    }
+
+    /** The cells of a large aggregate are all allowed the mean of what each might be. */
+    private static Matrix forTheWire(Matrix allowance) {
+        return allowance.values().length <= MOST_CELLS_ALLOWED_SINGLY
+                ? allowance
+                : Matrix.scalar(Arrays.stream(allowance.values())
+                        .filter(cell -> cell < RangeCheck.ANY_FINITE_WIDTH)
+                        .average()
+                        .orElse(RangeCheck.ANY_FINITE_WIDTH));
+    }
+
+    @Override
+    public void writes(Progress.Output output, RangedMatrix value) {
+        double size = SolverRanges.norm(value.value().values());
+        double kink = SolverRanges.norm(value.radii(value.kink()).values());
+        if (!(kink <= tolerance * size)) {
+            throw new LarkspurException(
+                    ErrorCode.NUMERICALLY_UNSTABLE,
+                    "rounding alone decides a jump, a pole or a clamp on the way to output '" + output.name() + "'",
+                    HINT,
+                    output.line());
+        }
+    }
+}

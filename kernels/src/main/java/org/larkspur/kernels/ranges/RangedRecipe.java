@@ -1,0 +1,284 @@
+package org.larkspur.kernels.ranges;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Products;
+
+/** The steps of a {@link RangeCheck} that engines may round differently. The others are its leaves, which the scan computes. */
+public final class RangedRecipe {
+    /** A value, two ranges and a name, and as much again for what a step makes on its way. */
+    private static final int DOUBLES_OF_A_CELL = 12;
+
+    private static final int FLOPS_OF_A_CELL = 200;
+    private static final int PRODUCTS_OF_A_PRODUCT = 6;
+    private static final int TIMES_FOR_SAMPLES = 4;
+
+    private final RangeCheck check;
+    private final List<RowExpr> nodes;
+    private final boolean[] rounded;
+    private final boolean[] used;
+    private final List<Integer> roots;
+    private final RangedMatrix[] broadcasts;
+
+    /** Null unless the check has samples of its broadcast values' errors. */
+    private final SampledRanges[] sampled;
+
+    private final List<Integer> leaves = new ArrayList<>();
+    private long cellsPerRow;
+    private long factorCells;
+
+    public RangedRecipe(RangeCheck check) {
+        this.check = check;
+        this.nodes = check.nodes();
+        this.rounded = check.rounded();
+        this.broadcasts = new RangedMatrix[nodes.size()];
+        this.sampled =
+                check.steps().stream().anyMatch(RangeCheck.Step::isSampled) ? new SampledRanges[nodes.size()] : null;
+        this.used = new boolean[nodes.size()];
+        this.roots = new ArrayList<>(check.roots());
+        // An engine may add the cells of a whole matrix in any order, so those that cancel in a row need not meet
+        // first.
+        if (check.scope() == RangeCheck.Scope.FULL
+                && check.fragment() instanceof Fragment.Sums sums
+                && sums.input().op().equals(new RowOp.Fold(RowFold.SUM))) {
+            roots.set(0, check.steps().get(roots.getFirst()).inputs().getFirst());
+        }
+        for (int root = 0; root < check.roots().size(); root++) {
+            used[roots.get(root)] |= root < check.fragment().operands().size() || isRounded(root);
+        }
+        boolean broadcastsRanges = check.steps().stream().anyMatch(RangeCheck.Step::isRanged);
+        for (int at = nodes.size() - 1; at >= 0; at--) {
+            RowOp op = nodes.get(at).op();
+            if (!used[at]) {
+                continue;
+            }
+            cellsPerRow += nodes.get(at).cols();
+            if (rounded[at] || op instanceof RowOp.Constant) {
+                RangeCheck.Step step = check.steps().get(at);
+                step.inputs().forEach(input -> used[input] = true);
+                int origin = at;
+                broadcasts[at] = CanonicalText.broadcastOf(op)
+                        .map(value -> ranged(value, step).named(-1L - origin, cell -> cell))
+                        .orElse(null);
+                factorCells += broadcasts[at] == null ? 0 : broadcasts[at].size();
+                // An extreme has the bits that the scan gave its row. It matters only beside a broadcast value.
+                if (broadcastsRanges && step.extremes().rows() > 0) {
+                    leaves.add(at);
+                }
+                if (sampled != null && broadcasts[at] != null) {
+                    sampled[at] = withSamples(broadcasts[at], at);
+                }
+            } else {
+                leaves.add(at);
+            }
+        }
+    }
+
+    private static RangedMatrix ranged(Matrix value, RangeCheck.Step step) {
+        Matrix ends = step.ends();
+        IntFunction<double[]> row = at -> Arrays.copyOfRange(ends.values(), at * ends.cols(), (at + 1) * ends.cols());
+        RangedMatrix.Ends points = RangedMatrix.Ends.at(value);
+        return new RangedMatrix(
+                value,
+                ends.rows() < 2 ? points : new RangedMatrix.Ends(row.apply(0), row.apply(1)),
+                ends.rows() < 4 ? points : new RangedMatrix.Ends(row.apply(2), row.apply(3)),
+                step.names().rows() == 0 ? null : step.names().values());
+    }
+
+    private SampledRanges withSamples(RangedMatrix broadcast, int at) {
+        RangeCheck.Step step = check.steps().get(at);
+        if (!step.isSampled()) {
+            return SampledRanges.unrelated(broadcast, at);
+        }
+        double[] ends = step.ends().values();
+        double[] errors = Arrays.copyOfRange(ends, ends.length - RangeCheck.SAMPLES * broadcast.size(), ends.length);
+        return new SampledRanges(broadcast, new Matrix(RangeCheck.SAMPLES, broadcast.size(), errors));
+    }
+
+    /** Whether engines may disagree on one of the fragment's roots. */
+    private boolean isRounded(int root) {
+        return rounded[check.roots().get(root)];
+    }
+
+    /** The rows to evaluate it on: those that pass the filters on which all engines agree. */
+    public Cohort cohort() {
+        Fragment fragment = check.fragment();
+        List<RowExpr> all = fragment.roots();
+        return new Cohort(
+                fragment.cohort().base(),
+                IntStream.range(fragment.operands().size(), all.size())
+                        .filter(root -> !isRounded(root))
+                        .mapToObj(all::get)
+                        .toList());
+    }
+
+    public List<RowExpr> leaves() {
+        return leaves.stream().map(nodes::get).toList();
+    }
+
+    public long flopsPerRow() {
+        return (FLOPS_OF_A_CELL * cellsPerRow + 2 * PRODUCTS_OF_A_PRODUCT * factorCells) * timesForSamples();
+    }
+
+    public long bytesFor(int rows) {
+        return (long) Double.BYTES * DOUBLES_OF_A_CELL * (cellsPerRow * rows + factorCells) * timesForSamples();
+    }
+
+    private int timesForSamples() {
+        return sampled == null ? 1 : TIMES_FOR_SAMPLES;
+    }
+
+    /**
+     * The fragment's roots on some rows. Those that are the same in all of them may have a single row, and exact filters are null.
+     *
+     * @param leaf gives the values of each of the {@link #leaves}
+     */
+    public RangedMatrix[] roots(int rows, IntFunction<Matrix> leaf) {
+        RangedMatrix[] values = new RangedMatrix[nodes.size()];
+        for (int i = 0; i < leaves.size(); i++) {
+            values[leaves.get(i)] = RangedMatrix.exact(leaf.apply(i));
+        }
+        SampledRanges[] samples = new SampledRanges[nodes.size()];
+        for (int at = 0; at < values.length; at++) {
+            if (nodes.get(at).op() instanceof RowOp.Constant) {
+                values[at] = broadcasts[at];
+                samples[at] = sampled == null ? null : sampled[at];
+            } else if (rounded[at] && used[at]) {
+                RangedMatrix[] inputs = check.steps().get(at).inputs().stream()
+                        .map(input -> values[input])
+                        .toArray(RangedMatrix[]::new);
+                Optional<Matrix> scanned = Optional.ofNullable(values[at]).map(RangedMatrix::value);
+                values[at] = apply(nodes.get(at), inputs, broadcasts[at], rows);
+                if (sampled != null && !values[at].isExact()) {
+                    relate(at, values, samples, rows);
+                }
+                int cols = nodes.get(at).cols();
+                // Only cells of one row ever meet, so all rows can use the same names.
+                values[at] = values[at].named(at, cell -> cell % cols);
+                if (scanned.isPresent()) {
+                    values[at] = atExtremes(
+                            values[at], scanned.get(), check.steps().get(at).extremes());
+                }
+            }
+        }
+        return roots.stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
+    }
+
+    /** Narrows a step's ranges by its samples, which are null where a value is exact. One that is its own input stays so. */
+    @SuppressWarnings("ReferenceEquality")
+    private void relate(int at, RangedMatrix[] values, SampledRanges[] samples, int rows) {
+        List<Integer> inputs = check.steps().get(at).inputs();
+        for (int input : inputs) {
+            if (values[input] == values[at]) {
+                samples[at] = samples[input];
+                return;
+            }
+        }
+        RowExpr node = nodes.get(at);
+        RangedMatrix own = apply(
+                node,
+                inputs.stream()
+                        .map(input -> RangedMatrix.exact(values[input].value()))
+                        .toArray(RangedMatrix[]::new),
+                broadcasts[at] == null ? null : RangedMatrix.exact(broadcasts[at].value()),
+                rows);
+        IntFunction<Matrix> rerun = sample -> valueOf(
+                node,
+                inputs.stream()
+                        .map(input -> samples[input] == null ? values[input].value() : samples[input].sample(sample))
+                        .toArray(Matrix[]::new),
+                sampled[at] == null ? null : sampled[at].sample(sample),
+                rows);
+        samples[at] = SampledRanges.after(values[at], own.radii(own.full()), rerun, ~at);
+        values[at] = samples[at].ranges();
+    }
+
+    private static RangedMatrix apply(RowExpr node, RangedMatrix[] in, RangedMatrix factor, int rows) {
+        Matrix result = valueOf(
+                node,
+                Arrays.stream(in).map(RangedMatrix::value).toArray(Matrix[]::new),
+                factor == null ? null : factor.value(),
+                rows);
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], result);
+            case RowOp.Binary(BinaryOp function) -> CellRanges.binary(function, in[0], in[1], result);
+            case RowOp.Choose _ -> CellRanges.choice(in[0], in[1], in[2], result);
+            case RowOp.Product _ -> ShortSums.inProduct(in[0], factor, SumRanges.ofProduct(in[0], factor, result));
+            case RowOp.Fold(RowFold function) -> SumRanges.ofRows(function, in[0], result);
+            default -> RangedMatrix.rearranged(in, parts -> valueOf(node, parts, null, rows));
+        };
+    }
+
+    private static Matrix valueOf(RowExpr node, Matrix[] in, Matrix factor, int rows) {
+        Matrix first = in[0];
+        IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at], rows, node.cols());
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) -> Cellwise.map(function, first);
+            case RowOp.Binary(BinaryOp function) -> Cellwise.zip(function, first, in[1]);
+            case RowOp.Choose _ -> Cellwise.choose(whole.apply(0), whole.apply(1), whole.apply(2));
+            case RowOp.Product _ -> Products.times(first, factor);
+            case RowOp.Fold(RowFold function) ->
+                Cellwise.tabulate(first.rows(), 1, (row, _) -> PlainEvaluator.fold(function, first, row));
+            case RowOp.Select(int[] columns) ->
+                Cellwise.tabulate(first.rows(), columns.length, (row, col) -> first.get(row, columns[col]));
+            case RowOp.Concat _ -> sideBySide(in, rows, node.cols());
+            case RowOp.Source _,
+                    RowOp.Constant _,
+                    RowOp.HeldBy _,
+                    RowOp.RandomFold _,
+                    RowOp.Perturbed _,
+                    RowOp.Keep _,
+                    RowOp.Recall _ -> throw new IllegalArgumentException("a step that has no rounded input");
+        };
+    }
+
+    /** Gives the cells from which the extremes came their values and names. */
+    private static RangedMatrix atExtremes(RangedMatrix ranges, Matrix scanned, Matrix extremes) {
+        double[] values = ranges.value().values().clone();
+        RangedMatrix.Builder found = new RangedMatrix.Builder(ranges.shaped(values));
+        double[] names = new double[values.length];
+        for (int cell = 0; cell < values.length; cell++) {
+            int col = cell % ranges.cols();
+            for (int row = 0; row < extremes.rows() && ranges.full().get(cell).isOpen(); row += 2) {
+                if (scanned.values()[cell] == extremes.get(row, col) && extremes.get(row + 1, col) != CellNames.NONE) {
+                    values[cell] = extremes.get(row, col);
+                    names[cell] = extremes.get(row + 1, col);
+                }
+            }
+        }
+        for (int cell = 0; cell < values.length; cell++) {
+            found.copy(cell, ranges, cell);
+            found.name(cell, names[cell]);
+        }
+        return found.build();
+    }
+
+    private static Matrix sideBySide(Matrix[] parts, int rows, int cols) {
+        double[] all = new double[rows * cols];
+        int placed = 0;
+        for (Matrix part : parts) {
+            for (int row = 0; row < rows; row++) {
+                int from = part.rows() == 1 ? 0 : row * part.cols();
+                System.arraycopy(part.values(), from, all, row * cols + placed, part.cols());
+            }
+            placed += part.cols();
+        }
+        return new Matrix(rows, cols, all);
+    }
+}

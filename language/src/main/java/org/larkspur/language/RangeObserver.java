@@ -1,0 +1,35 @@
+package org.larkspur.language;
+
+import java.util.Optional;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.ranges.RangedMatrix;
+
+/** Stands at the edges of a run that carries a range beside every central value: towards the sites, and the outputs. */
+public interface RangeObserver {
+    /**
+     * Where an aggregate stands towards the script's loops.
+     *
+     * @param restsOnLoop whether it is in a loop, and rests on a rounded value from an earlier turn of that
+     */
+    record Place(int line, boolean inLoop, boolean restsOnLoop) {}
+
+    /**
+     * Whether the ranges are to prove the result by themselves. They are then not cut back in loops, and the run fails if it
+     * makes a size, a parameter or a name of a rounded value, which would leave its range behind.
+     */
+    boolean proves();
+
+    /** Whether samples of the errors go with the ranges, to narrow those in which errors cancel. That takes ten times as long. */
+    default boolean relatesErrors() {
+        return false;
+    }
+
+    /** Hears of each value that goes into a recipe for the sites, and of the samples of its errors, if there are any. */
+    void broadcasts(RangedMatrix value, Optional<Matrix> errors);
+
+    RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place);
+
+    /** Hears of each output when the script ends. */
+    void writes(Progress.Output output, RangedMatrix value);
+}

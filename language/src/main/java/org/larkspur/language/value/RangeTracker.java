@@ -1,0 +1,412 @@
+package org.larkspur.language.value;
+
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.ranges.Range;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.SampledRanges;
+import org.larkspur.kernels.ranges.ShortSums;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+
+/**
+ * Carries ranges along one run's graph. A range would grow without bound in a loop, so a value that rests on an earlier turn
+ * is cut back when a later one uses it. The growth of errors in such values, and the branches that they decide inside the loop,
+ * are left to the perturbed runs.
+ */
+public final class RangeTracker {
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    private final RangeObserver observer;
+    private final Map<Object, LoopCut> cuts = new IdentityHashMap<>();
+    private Object instruction;
+    private boolean inLoop;
+    private long loops;
+    private long turn;
+    private long seeds;
+
+    /** What is kept with a node. */
+    static final class Track {
+        private final boolean inLoop;
+
+        /** Null outside loops. */
+        private final LoopCut loopCut;
+
+        /** Counts the outermost loops. */
+        private final long loop;
+
+        private final long turn;
+
+        /** Null if the value is exact. A decomposition has those of its input, for its parts to go by. */
+        private RangedMatrix ranges;
+
+        private RangedMatrix cut;
+
+        /** Samples of the errors in its ranges. Null unless the observer wants them, and they are related to any others. */
+        private Matrix errors;
+
+        private final long seed;
+
+        /** A hash of how the value came about, or zero if no rounding went into it. */
+        private long origin;
+
+        private boolean restsOnLoop;
+
+        private Track(LoopCut loopCut, long loop, long turn, long seed) {
+            this.loopCut = loopCut;
+            this.loop = loop;
+            this.seed = seed;
+            this.inLoop = loopCut != null;
+            this.turn = turn;
+        }
+
+        private boolean isCarriedTo(Track user) {
+            return inLoop && user.inLoop && loop == user.loop && (restsOnLoop || turn != user.turn);
+        }
+
+        private void noteTurn() {
+            if (inLoop && ranges != null) {
+                loopCut.note(ranges);
+            }
+        }
+
+        private RangedMatrix seenBy(Track user) {
+            if (!restsOnLoop || turn == user.turn || !isCarriedTo(user)) {
+                return ranges;
+            }
+            cut = cut == null ? loopCut.of(ranges) : cut;
+            return cut;
+        }
+
+        /** Its memory, in doubles. */
+        long cells() {
+            long ends = ranges == null ? 0 : (ranges.kink().arePoints() ? 3L : 5L) * ranges.size() * (inLoop ? 2 : 1);
+            return ends + (errors == null ? 0 : errors.values().length);
+        }
+    }
+
+    RangeTracker(RangeObserver observer) {
+        this.observer = observer;
+    }
+
+    /** Says where the next instruction is. */
+    public void at(Object next, boolean insideLoop, boolean endsTurn) {
+        instruction = next;
+        loops += insideLoop && !inLoop ? 1 : 0;
+        inLoop = insideLoop && !observer.proves();
+        turn += endsTurn ? 1 : 0;
+    }
+
+    Track newTrack() {
+        LoopCut cut = inLoop ? cuts.computeIfAbsent(instruction, _ -> new LoopCut()) : null;
+        return new Track(cut, loops, turn, mix(0, ++seeds));
+    }
+
+    /** Takes a node that has its value, and still has its inputs. */
+    void computed(Lazy<?> node) {
+        Track track = inherited(node);
+        RangedMatrix[] inputs = inputsOf(node);
+        if (node.kind == Lazy.Kind.DESCRIBED) {
+            for (int i = 0; i < inputs.length; i++) {
+                if (node.inputs[i].value instanceof Matrix sent) {
+                    observer.broadcasts(
+                            new RangedMatrix(sent, inputs[i].full(), inputs[i].kink(), inputs[i].names()),
+                            observer.relatesErrors()
+                                    ? Optional.of(
+                                            samplesOf(node.inputs[i], track).errors())
+                                    : Optional.empty());
+                }
+            }
+        } else if (node.value instanceof Matrix result) {
+            computed(node, track, inputs, result);
+        } else if (node.value instanceof Boolean) {
+            if (observer.proves()
+                    && Arrays.stream(inputs)
+                            .anyMatch(input -> input != null && input.size() == 1 && !input.isExact())) {
+                throw undecided("a size");
+            }
+            track.origin = 0;
+        } else if (inputs.length == 1) {
+            track.ranges = inputs[0];
+            track.origin = inputs[0] == null ? 0 : mix(track.origin, contentOf(inputs[0].value()));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void computed(Lazy<?> node, Track track, RangedMatrix[] inputs, Matrix result) {
+        RangeRule.Ruled ruled = node.recipe instanceof RangeRule.Ruled given ? given : null;
+        RangedMatrix ranges = Arrays.stream(inputs)
+                .filter(input -> input != null && input.value() == result)
+                .filter(_ -> ruled == null)
+                .findFirst()
+                .orElseGet(() -> (ruled == null ? RangeRule.MOVES : ruled.rule()).of(new Rerun(node, inputs, result)));
+        if (track.restsOnLoop && ruled != null && onlyShrinksWithItsOperands(ruled.operator(), inputs)) {
+            ranges = ranges.withoutBoundedKinks();
+        }
+        if (ranges.isExact()) {
+            track.origin = 0;
+            track.restsOnLoop = false;
+            return;
+        }
+        track.ranges = ranges;
+        track.noteTurn();
+        long origin = mix(ruled == null ? 0 : ruled.operator().toString().hashCode(), contentOf(result));
+        for (int i = 0; i < inputs.length; i++) {
+            if (inputs[i] == ranges) {
+                track.origin = originOf(node.inputs[i]);
+                track.errors = observer.relatesErrors()
+                        ? samplesOf(node.inputs[i], track).errors()
+                        : null;
+                return;
+            }
+            origin = mix(
+                    origin,
+                    inputs[i] != null && inputs[i].isExact() ? contentOf(inputs[i].value()) : originOf(node.inputs[i]));
+        }
+        track.origin = origin;
+        boolean symmetric =
+                ruled != null && ruled.operator().equals("%*%") && ShortSums.areTransposes(inputs[0], inputs[1]);
+        track.ranges = ranges.named(origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
+        if (observer.relatesErrors()) {
+            relate(node, ruled == null ? RangeRule.MONOTONE : ruled.rule(), result);
+        }
+    }
+
+    /**
+     * A loop that runs on past convergence takes the norm of a residual that is only rounding. That residual is cut back when
+     * the turn ends, so its norm must not keep a kink, or the next turn would find a pole in their quotient.
+     */
+    private static boolean onlyShrinksWithItsOperands(Object operator, RangedMatrix[] inputs) {
+        boolean squares = operator == BinaryOp.POWER
+                && inputs[1].isExact()
+                && inputs[1].value().equals(Matrix.scalar(2));
+        return (squares || operator == BinaryOp.MULTIPLY || operator == UnaryOp.SQRT)
+                && Arrays.stream(inputs).allMatch(input -> input.kink().arePoints());
+    }
+
+    /** The parts of a decomposition keep their ranges, since it is not made again. */
+    private static void relate(Lazy<?> node, RangeRule rule, Matrix result) {
+        Track track = node.track;
+        if (Arrays.stream(node.inputs).allMatch(input -> input.value instanceof Matrix || originOf(input) == 0)) {
+            SampledRanges[] inputs = Arrays.stream(node.inputs)
+                    .map(input -> input.value instanceof Matrix ? samplesOf(input, track) : null)
+                    .toArray(SampledRanges[]::new);
+            SampledRanges sampled = RelatedErrors.after(
+                    track.ranges, rule, inputs, others -> new Rerun(node, others, result), track.seed);
+            track.ranges = sampled.ranges();
+            track.errors = sampled.errors();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static SampledRanges samplesOf(Lazy<?> node, Track user) {
+        RangedMatrix ranges = rangesOf(node, user);
+        Track track = node.track;
+        return track != null && track.errors != null && ranges == track.ranges
+                ? new SampledRanges(ranges, track.errors)
+                : SampledRanges.unrelated(ranges, track == null ? 0 : ~track.seed);
+    }
+
+    void answered(Lazy<Matrix> node, Fragment fragment) {
+        Track track = inherited(node);
+        RangedMatrix ranges = observer.aggregate(
+                fragment, node.value, new RangeObserver.Place(node.line, track.inLoop, track.restsOnLoop));
+        track.origin =
+                ranges.isExact() ? 0 : mix(track.origin, fragment.lineage().a());
+        boolean symmetric =
+                fragment instanceof Fragment.Cross cross && cross.left().equals(cross.right());
+        track.ranges = ranges.isExact()
+                ? null
+                : ranges.named(track.origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
+        track.restsOnLoop &= !ranges.isExact();
+        track.noteTurn();
+    }
+
+    private static Track inherited(Lazy<?> node) {
+        Track track = node.track;
+        for (Lazy<?> input : node.inputs) {
+            if (originOf(input) != 0) {
+                track.origin = mix(track.origin, input.track.origin);
+                track.restsOnLoop |= input.track.isCarriedTo(track);
+            }
+        }
+        return track;
+    }
+
+    /** Null for an input that is no matrix. Inputs that are one value are one object. */
+    private static RangedMatrix[] inputsOf(Lazy<?> node) {
+        RangedMatrix[] inputs = new RangedMatrix[node.inputs.length];
+        for (int i = 0; i < inputs.length; i++) {
+            inputs[i] = rangesOf(node.inputs[i], node.track);
+        }
+        if (inputs.length == 2
+                && inputs[0] != null
+                && inputs[1] != null
+                && originOf(node.inputs[0]) != 0
+                && originOf(node.inputs[0]) == originOf(node.inputs[1])
+                && inputs[0].value().equals(inputs[1].value())) {
+            inputs[1] = inputs[0];
+        }
+        return inputs;
+    }
+
+    private static RangedMatrix rangesOf(Lazy<?> node, Track user) {
+        if (node.track != null && node.track.ranges != null) {
+            return node.track.ranges.isExact() ? node.track.ranges : node.track.seenBy(user);
+        }
+        return node.value instanceof Matrix value ? RangedMatrix.exact(value) : null;
+    }
+
+    private static long originOf(Lazy<?> node) {
+        return node.track == null ? 0 : node.track.origin;
+    }
+
+    /** Makes the run fail if the script takes a decision by the value, and some cell's ranges leave that open. */
+    void decides(Graph graph, Central value, String what, Predicate<Range> isUndecided) {
+        Lazy<Matrix> node = value.cells();
+        if (node.track == null || (node.isKnown() && node.track.ranges == null)) {
+            return;
+        }
+        Track here = newTrack();
+        graph.check(
+                () -> {
+                    if (node.track.isCarriedTo(here)) {
+                        return true;
+                    }
+                    RangedMatrix ranges = rangesOf(node, here);
+                    for (int cell = 0; cell < ranges.size(); cell++) {
+                        Range full = ranges.full().get(cell);
+                        boolean kinked = !(ranges.kink().get(cell).width() <= LoopCut.FORGOTTEN * full.size());
+                        if (full.isOpen()
+                                && (observer.proves() || full.isAnything() || kinked || isUndecided.test(full))) {
+                            return false;
+                        }
+                    }
+                    return true;
+                },
+                () -> undecided(what),
+                value);
+    }
+
+    /** Unless it is sure to be false: whether engines may disagree on a branch's condition. Ask once that is known. */
+    public Optional<BooleanSupplier> leavesOpen(Central condition) {
+        Lazy<Matrix> node = condition.cells();
+        Track here = newTrack();
+        BooleanSupplier isOpen = () -> node.isKnown()
+                && node.track != null
+                && !node.track.isCarriedTo(here)
+                && rangesOf(node, here).full().get(0).holds(0);
+        return node.isKnown() && !isOpen.getAsBoolean() ? Optional.empty() : Optional.of(isOpen);
+    }
+
+    /** Hears of each node whose contents the script has waited for. */
+    void needs(Lazy<?> node) {
+        if (observer.proves() && node.value instanceof String && originOf(node) != 0) {
+            throw undecided("a string");
+        }
+    }
+
+    private static LarkspurException undecided(String what) {
+        return new LarkspurException(
+                ErrorCode.NUMERICALLY_UNSTABLE,
+                "rounding alone decides " + what,
+                "Compare with a margin, such as abs(a - b) < 1e-9, or round the value first.");
+    }
+
+    void writes(Progress.Output output, Central value) {
+        observer.writes(output, rangesOf(value.cells(), newTrack()));
+    }
+
+    private static long contentOf(Matrix value) {
+        long hash = value.rows();
+        for (double cell : value.values()) {
+            hash = mix(hash, Double.doubleToLongBits(cell));
+        }
+        return hash;
+    }
+
+    /** Never zero. */
+    private static long mix(long hash, long more) {
+        long bits = (Long.rotateLeft(hash, 23) + more + 1) * GOLDEN_RATIO;
+        return (bits ^ (bits >>> 29)) | 1;
+    }
+
+    /** A recipe reads its inputs from their nodes, so it is run on other values by putting those there for a moment. */
+    private static final class Rerun implements RangeRule.Step {
+        private final Lazy<?> node;
+        private final RangedMatrix[] inputs;
+        private final Matrix result;
+
+        Rerun(Lazy<?> node, RangedMatrix[] inputs, Matrix result) {
+            this.node = node;
+            this.inputs = inputs;
+            this.result = result;
+        }
+
+        @Override
+        public Matrix result() {
+            return result;
+        }
+
+        @Override
+        public RangedMatrix input(int index) {
+            return inputs[index];
+        }
+
+        @Override
+        public Matrix rerun() {
+            return new Matrix(
+                    result.rows(), result.cols(), on(input -> input.value().values()));
+        }
+
+        @Override
+        public RangedMatrix.Ends onEnds(Function<RangedMatrix, RangedMatrix.Ends> which) {
+            if (Arrays.stream(inputs).filter(Objects::nonNull).map(which).allMatch(RangedMatrix.Ends::arePoints)) {
+                return RangedMatrix.Ends.at(result);
+            }
+            try {
+                return new RangedMatrix.Ends(
+                        on(which.andThen(RangedMatrix.Ends::low)), on(which.andThen(RangedMatrix.Ends::high)));
+            } catch (LarkspurException failure) {
+                if (failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.LIMIT_EXCEEDED) {
+                    throw failure;
+                }
+                return RangedMatrix.anything(result).full();
+            }
+        }
+
+        @Override
+        public double[] onNames() {
+            return on(input -> input.isExact() ? input.value().values() : input.names());
+        }
+
+        @SuppressWarnings("unchecked")
+        private double[] on(Function<RangedMatrix, double[]> end) {
+            Object[] own = Arrays.stream(node.inputs).map(input -> input.value).toArray();
+            try {
+                for (int i = 0; i < own.length; i++) {
+                    if (own[i] instanceof Matrix) {
+                        ((Lazy<Object>) node.inputs[i]).value = inputs[i].shaped(end.apply(inputs[i]));
+                    }
+                }
+                return ((Matrix) node.recipe.get()).values();
+            } finally {
+                for (int i = 0; i < own.length; i++) {
+                    ((Lazy<Object>) node.inputs[i]).value = own[i];
+                }
+            }
+        }
+    }
+}
