@@ -325,7 +325,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0554](0554-a-recorded-aggregate-and-the-coefficients-error.md) | The coefficients' error never reached a recorded aggregate (R4) |
 | [0555](0555-a-link-that-rises-and-falls.md) | A link that rises and falls was predicted (R5) |
 | [0556](0556-values-that-no-run-disturbed.md) | Four kinds of value that no perturbed run disturbed (R6) |
-| [0557](0557-ranges-a-first-attempt.md) | Jumps that every run passes by luck: a first attempt at ranges (R7, still open) |
+| [0557](0557-jumps-that-every-run-passed-by-luck.md) | Rounding decided a jump, a pole or a clamp, and every run agreed by luck (R7) |
 | [0558](0558-chaos-late-in-a-long-loop.md) | Chaos that began after 2,048 turns was not seen (R8) |
 | [0559](0559-rewrites-that-changed-the-value.md) | Rewrites that changed the value (R9) |
 | [0560](0560-terms-that-cancel-across-sites.md) | Terms that cancel across sites (R10) |
@@ -379,6 +379,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0730](0730-what-the-store-and-the-command-delete.md) | What the store and the command delete, truncate or replace |
 | [0760](0760-fits-without-a-hessian.md) | Two flaws of a fit without a Hessian |
 | [0761](0761-missing-cells-in-the-top-bin.md) | Missing cells in the top bin are not high values |
+| [0770](0770-a-check-of-ranges-tells-one-bit.md) | What a check of ranges tells of single rows |
 | [0780](0780-a-check-after-the-first-fixes.md) | A check after the first fixes |
 | [0790](0790-a-leader-that-steps-down-freed-versions.md) | A leader that stepped down freed its jobs' versions |
 | [0800](0800-older-segments-lost-under-a-site.md) | Older segments that are lost under a running site |
@@ -399,6 +400,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0841](0841-dates-in-digits-everywhere.md) | Dates in digits, wherever they meet a date |
 | [0842](0842-pooled-rows-from-svd-and-fold.md) | A pooled run's rows from `svd` and `fold` |
 | [0843](0843-chaos-without-a-sum.md) | Chaos without a sum, and squares |
+| [0860](0860-ranges-after-a-solver.md) | Ranges after a solver were too wide (R7) |
+| [0861](0861-ranges-in-loops-and-whole-sums.md) | Jumps that passed the ranges by way of a loop or a whole sum (R7) |
+| [0862](0862-what-the-check-can-still-miss.md) | What the accuracy check can still miss, and why (R7) |
 | [0870](0870-chaos-in-one-cell.md) | Chaos in one cell, and without a sum (R8) |
 | [0871](0871-a-pending-height-of-one.md) | A pending height of one (W10) |
 | [0872](0872-the-run-with-zeros-starts-early.md) | The run with zeros starts early |
