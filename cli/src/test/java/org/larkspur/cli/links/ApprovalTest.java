@@ -24,6 +24,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
@@ -37,6 +38,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.approval.Approver;
+import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.policy.SitePolicy;
 
@@ -115,6 +117,28 @@ class ApprovalTest {
         for (Fragment forgery : forgeries) {
             assertThat(answerTo(forgery)).isInstanceOf(Partial.class);
         }
+    }
+
+    @Test
+    void aFusedScoresPremiseIsAdmittedWhateverItsCoefficientsComeTo() throws Exception {
+        String carried = """
+                X = read("loans"); score = X %*% matrix(0.1, 3, 1)
+                for (i in 1:3) score = score + X %*% abs(t(X) %*% tanh(score))
+                write(sum(score ^ 2), "s")
+                """;
+        Approver.Draft draft = Approver.draft(
+                Subject.of(carried, Map.of()),
+                Script.compile(carried),
+                Map.of(),
+                world.hub().catalog());
+        JsonFile.write(site.root.resolve("carried.json"), draft.approval());
+        admitOnly("carried.json");
+        job = open("carried", carried, Map.of());
+
+        for (double limit : FuseProducts.CELL_LIMITS) {
+            assertThat(answerTo(new Bound(X, limit).count(Cohort.allOf(LOANS)))).isNotEqualTo(Refusal.NOT_ADMITTED);
+        }
+        assertThat(answerTo(new Bound(X, 12).count(Cohort.allOf(LOANS)))).isEqualTo(Refusal.NOT_ADMITTED);
     }
 
     @Test

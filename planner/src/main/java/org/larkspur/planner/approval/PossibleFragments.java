@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
@@ -28,6 +29,7 @@ import org.larkspur.planner.physical.GramPlace;
 import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.physical.Router;
+import org.larkspur.planner.rewrite.FuseProducts;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.SkippedRows;
 import org.larkspur.planner.rewrite.Stage;
@@ -104,10 +106,20 @@ final class PossibleFragments {
                 case PlanNode.Combine combine ->
                     fragments.add(combine.partials().fragment());
                 case PlanNode.Guard guard -> collect(guard.fallback().apply(ANY_FAILURE), fragments);
-                case PlanNode.Assume assume ->
-                    assume.premises().forEach(premise -> collect(premise.count(), fragments));
+                case PlanNode.Assume assume -> assume.premises().forEach(premise -> collectCounts(premise, fragments));
                 default -> {}
             }
         });
+    }
+
+    /** The limit of a fused product's premise depends on the coefficients, which a rehearsal only makes up. */
+    private static void collectCounts(PlanNode.Premise premise, Set<Fragment> fragments) {
+        collect(premise.count(), fragments);
+        if (premise.stage() == Stage.FUSION) {
+            Fragment count = premise.count().partials().fragment();
+            Bound.countedBy(count)
+                    .ifPresent(bound -> FuseProducts.CELL_LIMITS.forEach(
+                            limit -> fragments.add(new Bound(bound.value(), limit).count(count.cohort()))));
+        }
     }
 }

@@ -42,6 +42,9 @@ public final class FuseProducts implements Rule {
     /** Standardized columns are within this, and amounts and time stamps are not. */
     private static final double LARGEST_MODEST_CELL = 0x1p10;
 
+    /** The coefficients decide to which of these a premise holds the cells. */
+    public static final List<Double> CELL_LIMITS = List.of(SafeRange.LARGEST, LARGEST_MODEST_CELL, 0.0);
+
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
     private final Rounding rounding;
 
