@@ -69,9 +69,7 @@ public final class Coordinators implements AutoCloseable {
             6,
             Optional.of(new Anchor(41, "ab".repeat(32))));
 
-    /** Each of the build's JVMs has a range of its own, so that none takes the port of a node that another has stopped. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + 2_000 * (Integer.getInteger("fork", 0) % 11) + new Random().nextInt(1_500));
+    private static final TestPorts PORTS = new TestPorts();
 
     public final ScriptedEngine engine = new ScriptedEngine();
     public final List<Node> nodes = new ArrayList<>();
@@ -162,14 +160,7 @@ public final class Coordinators implements AutoCloseable {
 
     /** Below the range that the kernel hands out, so that no outgoing connection takes it while its node is down. */
     public static InetSocketAddress freeAddress() {
-        while (true) {
-            try (ServerSocket probe =
-                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), probe.getLocalPort());
-            } catch (IOException _) {
-                // Taken, so on to the next.
-            }
-        }
+        return PORTS.next();
     }
 
     public final class Node implements Leadership {
