@@ -28,6 +28,14 @@ def test_a_worker_is_a_process_of_its_own_that_scans(spark):
         assert spark.copies(worker)
 
 
+def test_other_users_cannot_read_a_workers_blocks_or_sparks_files(spark):
+    states = [Path(spark.cluster.nodes[worker]["dir"]) for worker in WORKERS]
+    scratches = [spark.cluster.folder / "nodes" / node / "scratch" for node in (SITE, MASTER, *WORKERS)]
+
+    for folder in states + scratches:
+        assert not folder.stat().st_mode & 0o077, folder
+
+
 def test_the_master_and_each_worker_tell_how_they_are(spark):
     assert spark.health(MASTER) == (200, "serving")
     assert spark.metrics(MASTER) == {

@@ -17,8 +17,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.protocol.disk.PrivateFolder;
+import org.larkspur.site.store.DiskWatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class BoundaryLog implements AutoCloseable {
     private final List<LogCopy> copies = new ArrayList<>();
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
+    private final DiskWatch disks = new DiskWatch();
     private final Thread writer;
 
     private boolean closed;
@@ -49,6 +51,7 @@ public final class BoundaryLog implements AutoCloseable {
     private boolean hadOlderSegment;
     private volatile LogHead head;
     private volatile boolean failing;
+    private volatile Optional<LinesLostException> lostSegments = Optional.empty();
     private final AtomicLong commits = new AtomicLong();
 
     /** @throws LinesLostException if lines are lost from both copies, in which case the site must not serve */
@@ -99,7 +102,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     /**
      * Whether the log passed through this line. If not, both copies were rolled back, and the site must not serve. An
-     * earlier line that neither copy has any more is archived, and left to the audit. So is one from before a recorded loss.
+     * earlier line that neither copy has any more is left to {@link KeptSegments} and the audit. So is one from before a recorded loss.
      *
      * @throws UncheckedIOException if a copy that may have the line cannot be read
      */
@@ -133,9 +136,26 @@ public final class BoundaryLog implements AutoCloseable {
         return !contradicted;
     }
 
+    /** Nothing is written, and so nothing leaves, from a check that finds a loss until one that finds none. */
+    public void check(KeptSegments segments) {
+        try {
+            lostSegments = segments.loss();
+        } catch (IOException e) {
+            LOG.warn("The boundary log's old segments could not be checked: {}", e.toString());
+        }
+    }
+
+    public Optional<LinesLostException> lostSegments() {
+        return lostSegments;
+    }
+
     /** Whether the last attempt to write failed. */
     public boolean failing() {
         return failing;
+    }
+
+    public DiskWatch diskWatch() {
+        return disks;
     }
 
     /** How many groups of lines have been synced since the start. */
@@ -171,7 +191,7 @@ public final class BoundaryLog implements AutoCloseable {
 
     private void seal() throws IOException {
         for (LogFolder folder : folders) {
-            Durable.createFolder(folder.path());
+            PrivateFolder.forOwnerAndGroup(folder.path());
             JsonFile.write(folder.seal(), head);
         }
     }
@@ -240,7 +260,7 @@ public final class BoundaryLog implements AutoCloseable {
     }
 
     private void commitOrFail(List<Entry> group) {
-        try {
+        try (var _ = disks.begin()) {
             commit(group);
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             if (!failing) {
@@ -260,6 +280,10 @@ public final class BoundaryLog implements AutoCloseable {
 
     private void commit(List<Entry> group) throws IOException {
         putInPlace();
+        Optional<LinesLostException> lost = lostSegments;
+        if (lost.isPresent()) {
+            throw lost.get();
+        }
         rotateIfDue();
         String time = Line.time(Instant.now());
         String inGroup = Line.describeGroup(head.seq() + 1);

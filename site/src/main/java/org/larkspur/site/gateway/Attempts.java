@@ -28,13 +28,12 @@ import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The attempts that this site serves. What an attempt holds is freed when it is closed, or when the site stops hearing
- * of it. A change of leader frees its kept values, but leaves its version pinned for the new leader to carry on with.
+ * of it. A change of leader cancels its step, but leaves its version and its kept values for the new leader.
  */
 final class Attempts {
     /** Kept values are only a cache, and memory is scarce. */
@@ -51,6 +50,9 @@ final class Attempts {
     sealed interface Outcome<T> {}
 
     record Granted<T>(Lease lease, T value) implements Outcome<T> {}
+
+    /** A step that is under way. */
+    record Running(Permit permit, CompletableFuture<List<Verdict>> verdicts) {}
 
     record Refused<T>(Refusal refusal) implements Outcome<T> {}
 
@@ -72,6 +74,8 @@ final class Attempts {
 
     private final WorkMemory memory;
     private final Admission admission;
+    private final Claims claims;
+    private long claimedAt;
 
     Attempts(
             Fence fence, Suspects suspects, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
@@ -84,6 +88,7 @@ final class Attempts {
         this.evaluator = evaluator;
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
+        this.claims = new Claims(store);
         this.clock = clock;
     }
 
@@ -166,9 +171,13 @@ final class Attempts {
         return leads(term) ? Optional.of(admission.keepPlace(attempt, clock.nanos())) : Optional.empty();
     }
 
-    /** Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart. */
-    synchronized Outcome<CompletableFuture<List<Verdict>>> step(
-            long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request) {
+    /**
+     * Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart.
+     *
+     * @param leastThreshold binds the step if it is above the policy's
+     */
+    synchronized Outcome<Running> step(
+            long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request, int leastThreshold) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -188,14 +197,26 @@ final class Attempts {
                 _ -> store.pin(purpose.version())
                         .map(pin -> new Lease(purpose.analyst(), subject, pin, memory.lastVerdicts))
                         .orElse(null));
-        Optional<Refusal> objection =
-                lease == null ? Optional.of(Refusal.VERSION_GONE) : objectionTo(lease, purpose, request, terms);
-        return objection.isPresent() ? new Refused<>(objection.get()) : serve(lease, purpose, request, terms);
+        if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
+            return new Refused<>(Refusal.VERSION_GONE);
+        }
+        if (!lease.analyst().equals(purpose.analyst())) {
+            return new Refused<>(Refusal.MALFORMED);
+        }
+        Permit permit = new Permit(
+                policy,
+                lease.analyst(),
+                lease.subject(),
+                lease.snapshot(),
+                lease.reading(request.datasets()),
+                Math.max(terms.threshold(), leastThreshold),
+                policy.approvals());
+        Optional<Refusal> objection = permit.objection();
+        return objection.isPresent() ? new Refused<>(objection.get()) : serve(lease, purpose, request, permit);
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
-    private Outcome<CompletableFuture<List<Verdict>>> serve(
-            Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
+    private Outcome<Running> serve(Lease lease, Purpose purpose, DecodedWork request, Permit permit) {
         AttemptId attempt = purpose.stamp().attempt();
         lease.noteStep(
                 purpose.stamp().step(),
@@ -203,43 +224,35 @@ final class Attempts {
                         .filter(lease.snapshot().tables()::containsKey)
                         .toList());
         lease.renew(clock.nanos());
-        Lease.Question question = new Lease.Question(purpose.stamp().step(), terms.threshold(), request.lineages());
+        if (lease.noteThreshold(permit.threshold())) {
+            // The filters within a kept value were judged only as it was made.
+            discard(attempt);
+        }
+        Lease.Question question =
+                new Lease.Question(purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages());
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
         if (known.isPresent()) {
-            return new Granted<>(lease, known.get());
+            return new Granted<>(lease, new Running(permit, known.get()));
         }
         Admission.Need need = request.needOn(lease.snapshot());
         return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
-                ? new Granted<>(lease, evaluate(attempt, lease, question, request, need))
+                ? new Granted<>(lease, new Running(permit, evaluate(attempt, lease, question, request, need)))
                 : new Busy<>();
     }
 
-    private Optional<Refusal> objectionTo(Lease lease, Purpose purpose, DecodedWork request, SitePolicy terms) {
-        if (!lease.snapshot().version().equals(purpose.version())) {
-            return Optional.of(Refusal.VERSION_GONE);
-        }
-        if (!lease.analyst().equals(purpose.analyst())) {
-            return Optional.of(Refusal.MALFORMED);
-        }
-        if (!lease.subject().map(policy.approvals()::admit).orElse(!terms.needsApprovals())) {
-            return Optional.of(Refusal.NOT_ADMITTED);
-        }
-        for (DatasetName dataset : lease.reading(request.datasets())) {
-            Table table = lease.snapshot().tables().get(dataset);
-            Optional<Refusal> objection = table == null ? Optional.empty() : terms.objectionTo(table.holding());
-            if (objection.isPresent()) {
-                return objection;
-            }
-        }
-        return Optional.empty();
-    }
-
     /**
+     * @param versions what the running attempts have pinned here, as far as the leader knows
      * @param areAll no other attempt will come back, so none need keep a version: neither one that this site forgot as
      *     it restarted, nor one whose close was lost with a link or a leader
      */
-    synchronized void renew(long term, List<AttemptId> running, boolean areAll) {
+    synchronized void renew(long term, List<AttemptId> running, Map<AttemptId, DataVersion> versions, boolean areAll) {
         if (leads(term)) {
+            if (areAll) {
+                Map<AttemptId, DataVersion> unleased = new HashMap<>(versions);
+                unleased.keySet().removeAll(leases.keySet());
+                claims.renew(running, unleased);
+                claimedAt = clock.nanos();
+            }
             if (areAll && leases.keySet().containsAll(running)) {
                 store.endGrace();
             }
@@ -263,6 +276,7 @@ final class Attempts {
 
     synchronized void closeAll() {
         List.copyOf(leases.keySet()).forEach(this::end);
+        claims.dropAll();
     }
 
     synchronized void expire() {
@@ -279,6 +293,9 @@ final class Attempts {
             }
         });
         over.forEach(this::end);
+        if (clock.hasPassed(PIN_LAPSES, claimedAt)) {
+            claims.dropAll();
+        }
         admission.tick(clock.nanos());
     }
 
@@ -287,13 +304,14 @@ final class Attempts {
             LOG.info("Following the leader of term {}, for which {} attempts stay pinned", term, leases.size());
             leases.replaceAll((_, lease) ->
                     lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.subject()));
-            // The new leader replays to some earlier step, which has no use for the values of the last.
-            leases.keySet().forEach(this::discard);
+            // Values are named by their lineage, so those that the new leader recalls cannot be stale.
+            leases.keySet().forEach(evaluator::supersedeSteps);
         }
         return term > 0 && term == fence.term();
     }
 
     private void end(AttemptId attempt) {
+        claims.drop(attempt);
         Lease lease = leases.remove(attempt);
         if (lease != null) {
             LOG.info("job {}: attempt {} closed", attempt.job(), attempt.number());
@@ -318,7 +336,7 @@ final class Attempts {
         suspects.begin(attempt.job());
         CompletableFuture<List<Verdict>> verdicts;
         try {
-            ScreenedWork screening = ScreenedWork.of(request.work(), policy.approvals(), lease.subject());
+            ScreenedWork screening = ScreenedWork.of(request.work(), question.approvals(), lease.subject());
             verdicts = screening.completed(evaluator.evaluate(
                     attempt,
                     lease.analyst(),
