@@ -116,7 +116,7 @@ public final class OperatorPages implements AutoCloseable {
                             () -> pages.getOrDefault(request.page(), UNKNOWN).answer(request))
                     .get();
             callers.enter(caller);
-            send(reply, caller);
+            send(reply, !request.page().startsWith("HEAD "), caller);
         } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
             if (e.getCause() instanceof Error error) {
                 throw error;
@@ -127,10 +127,10 @@ public final class OperatorPages implements AutoCloseable {
         }
     }
 
-    private static void send(Reply reply, Socket caller) throws IOException {
+    private static void send(Reply reply, boolean withBody, Socket caller) throws IOException {
         String head = "HTTP/1.1 " + reply.status() + " \r\nContent-Type: " + reply.type() + "\r\nContent-Length: "
                 + reply.body().getBytes(UTF_8).length + "\r\nConnection: close\r\n\r\n";
-        caller.getOutputStream().write((head + reply.body()).getBytes(UTF_8));
+        caller.getOutputStream().write((withBody ? head + reply.body() : head).getBytes(UTF_8));
         caller.shutdownOutput();
         // To close with bytes unread would reset the connection, and the reply might be lost.
         caller.getInputStream().transferTo(OutputStream.nullOutputStream());

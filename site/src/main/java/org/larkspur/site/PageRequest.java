@@ -22,12 +22,13 @@ import java.util.Map;
  * @param isLocal whether it comes from this machine
  */
 public record PageRequest(String page, String authorization, String body, boolean isLocal) {
-    private static final int MAX_HEAD_BYTES = 16 << 10;
+    static final int MAX_HEAD_BYTES = 16 << 10;
+
     private static final int MAX_BODY_BYTES = 4096;
 
     static PageRequest read(Socket caller) throws IOException {
         InputStream in = new BufferedInputStream(caller.getInputStream());
-        List<String> lines = headOf(in).lines().toList();
+        List<String> lines = headOf(in).replaceFirst("^\n", "").lines().toList();
         Map<String, String> headers = new HashMap<>();
         for (String line : lines.subList(1, lines.size())) {
             String[] header = line.split(":", 2);
@@ -55,9 +56,9 @@ public record PageRequest(String page, String authorization, String body, boolea
     private static String headOf(InputStream in) throws IOException {
         byte[] head = new byte[MAX_HEAD_BYTES];
         int length = 0;
-        while (length < 2 || head[length - 1] != '\n' || head[length - 2] != '\n') {
-            int next = in.read();
-            if (next < 0 || length == head.length) {
+        for (int read = 0; length < 2 || head[length - 1] != '\n' || head[length - 2] != '\n'; read++) {
+            int next = read < MAX_HEAD_BYTES ? in.read() : -1;
+            if (next < 0) {
                 throw new ProtocolException("the request's head does not end");
             }
             if (next != '\r') {

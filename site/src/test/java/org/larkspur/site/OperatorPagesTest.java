@@ -70,6 +70,21 @@ class OperatorPagesTest {
                 .isEmpty();
     }
 
+    @Test
+    void aReplyToHeadHasNoBody() throws IOException {
+        assertThat(replyTo("HEAD /health HTTP/1.1\r\n\r\n")).endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void anEmptyLineBeforeARequestIsSkipped() throws IOException {
+        assertThat(replyTo("\r\nGET /health HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void carriageReturnsCountTowardsTheLimitOnAHead() throws IOException {
+        assertThat(replyTo("\r".repeat(PageRequest.MAX_HEAD_BYTES))).isEmpty();
+    }
+
     private String replyTo(String request) throws IOException {
         return new String(send(request).getInputStream().readAllBytes(), UTF_8);
     }

@@ -32,6 +32,8 @@ final class HttpsListener {
         SslContextFactory.Server tls = new SslContextFactory.Server();
         tls.setSslContext(config.tls());
         http.setSendServerVersion(false);
+        // It would take 100 KB for each connection, a stranger's too.
+        http.setHeaderCacheSize(0);
         // Clients that dial an address send no server name.
         http.addCustomizer(new SecureRequestCustomizer(false));
         ServerConnector connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));

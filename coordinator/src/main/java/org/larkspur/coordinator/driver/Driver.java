@@ -20,6 +20,7 @@ import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.Load;
 import org.slf4j.Logger;
@@ -44,7 +45,7 @@ public final class Driver implements Engine {
 
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
-        Script script = Script.compile(submission.script());
+        Script script = compile(submission);
         Catalog catalog = consortium.catalog();
         Planner planner = new Planner(script, submission.args(), catalog, consortium);
         Explanation explanation = planner.explain(Forcing.parse(options.force()));
@@ -56,7 +57,7 @@ public final class Driver implements Engine {
     @Override
     public JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException {
-        Script script = Script.compile(submission.script());
+        Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), consortium.catalog());
         try (Federation federation = recovery.open(consortium, attempt, submission, datasets)) {
@@ -66,6 +67,12 @@ public final class Driver implements Engine {
             ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
             return checked(planner, forcing, log, options.tolerance());
         }
+    }
+
+    /** A long script compiles to tens of megabytes, which each of its jobs holds to the end. */
+    private static Script compile(Submission submission) {
+        PlanningBudget.hold(Script.class, Script.bytesToCompile(submission.script()));
+        return Script.compile(submission.script());
     }
 
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +117,16 @@ class SlowCallersTest {
         assertThat(statusOf(ask("eve", "/ordinary"))).isEqualTo(200);
         assertThat(statusOf(ask(connect("127.0.0.1"), "fay", "POST /long"))).isEqualTo(200);
         assertThat(statusOf(ask(connect("127.0.0.1"), "fay", "POST /long"))).isEqualTo(429);
+    }
+
+    /** Jetty's takes 100 KB, which a port full of strangers would turn into two fifths of the heap. */
+    @Test
+    void noConnectionKeepsACacheOfHeaders() throws IOException {
+        start(Duration.ofSeconds(1));
+        HttpConnectionFactory http =
+                server.jettyServer().server().getConnectors()[0].getConnectionFactory(HttpConnectionFactory.class);
+
+        assertThat(http.getHttpConfiguration().getHeaderCacheSize()).isZero();
     }
 
     private void leaveUnread(String... analysts) throws IOException {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -26,6 +27,9 @@ import org.larkspur.language.value.Limits;
 
 /** A compiled DML script. It is immutable, and may be shared between threads. */
 public final class Script {
+    private static final Pattern WORD_OR_SIGN = Pattern.compile("[\\w.]+|\\S");
+    private static final int BYTES_OF_A_TOKEN = 256;
+
     private final Program program;
 
     private Script(Program program) {
@@ -35,6 +39,11 @@ public final class Script {
     /** @throws LarkspurException if the text is not DML, or uses a name that it never defines */
     public static Script compile(String text) {
         return new Script(Program.compile(text));
+    }
+
+    /** An estimate from above, in which comments count too. */
+    public static long bytesToCompile(String text) {
+        return BYTES_OF_A_TOKEN * WORD_OR_SIGN.matcher(text).results().count();
     }
 
     /** An argument is a Long, a Double, a Boolean or a String. */

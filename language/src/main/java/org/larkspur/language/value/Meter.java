@@ -8,8 +8,12 @@ import org.larkspur.algebra.LarkspurException;
 public final class Meter {
     static final long WORK_OF_A_RECIPE = 2000;
 
+    /** Each run may hold one such part uncharged, and a thousand jobs may have three runs each. */
+    private static final int PARTS_OF_THE_HEAP = 8192;
+
     /** Live memory is counted by a walk over all values, once it may have grown by a quarter, and by at least this. */
-    private static final long LEAST_CELLS_BETWEEN_COUNTS = 1 << 18;
+    private static final long LEAST_CELLS_BETWEEN_COUNTS =
+            Math.min(1 << 18, Runtime.getRuntime().maxMemory() / PARTS_OF_THE_HEAP / Double.BYTES);
 
     /** A loop over remembered answers makes no round trip, and its operations take many times longer than most. */
     private static final long MOST_USES_OF_AGGREGATES = 1_000_000;

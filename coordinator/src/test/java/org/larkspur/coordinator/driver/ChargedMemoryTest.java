@@ -1,0 +1,55 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.larkspur.language.value.MemoryAccount;
+
+/** What one analyst could hold in each of hundreds of running jobs. */
+class ChargedMemoryTest {
+    private static final String LONG = "s = 0\n" + ("s = s" + " + s".repeat(400) + "\n").repeat(100) + "B = sum(X)";
+
+    /** Measured, at 280 bytes for each sum. */
+    private static final long CELLS_OF_THE_LONG_SCRIPT = 400 * 100 * 280 / Double.BYTES;
+
+    private final MemoryConsortium consortium = new MemoryConsortium().atLenders("X", table(2, (row, _) -> row));
+    private final Scripts scripts = new Scripts(consortium, "X = read('X')\n");
+    private final Map<Object, Long> parts = new IdentityHashMap<>();
+    private final ScopedValue.Carrier job = ScopedValue.where(MemoryAccount.OF_JOB, parts::put);
+    private long heldDuringATrip;
+
+    @Test
+    void aCompiledScriptIsChargedWhileItRuns() throws InterruptedException {
+        run(LONG);
+
+        assertThat(heldDuringATrip).isGreaterThan(CELLS_OF_THE_LONG_SCRIPT);
+    }
+
+    @Test
+    void andWhileItIsExplained() {
+        job.run(() -> new Driver(consortium).explain(scripts.submission(LONG), Scripts.STEPPED));
+
+        assertThat(held()).isGreaterThan(CELLS_OF_THE_LONG_SCRIPT);
+    }
+
+    @Test
+    void aMatrixIsChargedIfAllTheRunningJobsCouldFillTheHeapWithItsLike() throws InterruptedException {
+        long cells = Runtime.getRuntime().maxMemory() / 4000 / Double.BYTES;
+
+        run("W = rand(rows = %d, cols = 1, seed = 1); s = sum(X); if (s > 0) B = sum(W) * s".formatted(cells));
+
+        assertThat(heldDuringATrip).isGreaterThanOrEqualTo(cells);
+    }
+
+    private void run(String script) throws InterruptedException {
+        consortium.beforeEachTrip = () -> heldDuringATrip = Math.max(heldDuringATrip, held());
+        var _ = job.call(() -> scripts.run(script));
+    }
+
+    private long held() {
+        return parts.values().stream().mapToLong(Long::longValue).sum();
+    }
+}
