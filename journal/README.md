@@ -412,3 +412,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0922](0922-coordinators-compare-their-jobs.md) | L1: coordinators compare their jobs |
 | [0923](0923-lost-segments-do-not-look-archived.md) | L9: lost segments no longer look archived |
 | [0924](0924-one-limit-for-read-ahead.md) | H16: one limit for all read-ahead |
+| [0930](0930-what-a-job-held-uncharged.md) | H18, again: one analyst's running jobs filled the heap with what was charged to nobody |
+| [0931](0931-a-cache-for-every-stranger.md) | S7, again: strangers' connections took most of a heap |
+| [0932](0932-ports-that-tests-shared.md) | Tests that could take each other's ports |
+| [0950](0950-approving-a-fused-scores-premise.md) | Approving a fused score's premise |
