@@ -201,10 +201,13 @@ final class MemoryConsortium implements Consortium {
                 .filter(row -> filters.stream().allMatch(filter -> filter.get(row, 0) != 0))
                 .toArray();
         CellWidths widths = new CellWidths(check);
-        RangedMatrix[] roots = recipe.roots(members.length, leaf -> {
-            Matrix all = PlainEvaluator.rows(recipe.leaves().get(leaf), data);
-            return Cellwise.tabulate(members.length, all.cols(), (row, col) -> all.get(members[row], col));
-        });
+        RangedMatrix[] roots = recipe.roots(
+                members.length,
+                leaf -> {
+                    Matrix all = PlainEvaluator.rows(leaf, data);
+                    return Cellwise.tabulate(members.length, all.cols(), (row, col) -> all.get(members[row], col));
+                },
+                new RangedRecipe.Computed());
         widths.add(roots, check.fragment().operands().size(), members.length);
         return widths.exceed(check.allowance());
     }

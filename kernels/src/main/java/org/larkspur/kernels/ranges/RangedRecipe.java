@@ -2,11 +2,14 @@ package org.larkspur.kernels.ranges;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.CanonicalText;
@@ -39,9 +42,20 @@ public final class RangedRecipe {
     /** Null unless the check has samples of its broadcast values' errors. */
     private final SampledRanges[] sampled;
 
+    /** Steps with one key have the same ranges, in whichever recipe. */
+    private final Lineage[] keys;
+
     private final List<Integer> leaves = new ArrayList<>();
-    private long cellsPerRow;
-    private long factorCells;
+    private final Map<Lineage, Cost> costs = new HashMap<>();
+
+    /** Of one step. */
+    public record Cost(long flopsPerRow, long bytesPerRow, long bytes) {}
+
+    /** The steps that any recipes have computed on the same rows. */
+    public static final class Computed {
+        private final Map<Lineage, RangedMatrix> values = new HashMap<>();
+        private final Map<Lineage, SampledRanges> samples = new HashMap<>();
+    }
 
     public RangedRecipe(RangeCheck check) {
         this.check = check;
@@ -63,20 +77,22 @@ public final class RangedRecipe {
             used[roots.get(root)] |= root < check.fragment().operands().size() || isRounded(root);
         }
         boolean broadcastsRanges = check.steps().stream().anyMatch(RangeCheck.Step::isRanged);
+        this.keys = new Lineage[nodes.size()];
+        for (int at = 0; at < keys.length; at++) {
+            keys[at] = keyOf(at, broadcastsRanges);
+        }
         for (int at = nodes.size() - 1; at >= 0; at--) {
             RowOp op = nodes.get(at).op();
             if (!used[at]) {
                 continue;
             }
-            cellsPerRow += nodes.get(at).cols();
             if (rounded[at] || op instanceof RowOp.Constant) {
                 RangeCheck.Step step = check.steps().get(at);
                 step.inputs().forEach(input -> used[input] = true);
-                int origin = at;
+                long origin = ~keys[at].a();
                 broadcasts[at] = CanonicalText.broadcastOf(op)
-                        .map(value -> ranged(value, step).named(-1L - origin, cell -> cell))
+                        .map(value -> ranged(value, step).named(origin, cell -> cell))
                         .orElse(null);
-                factorCells += broadcasts[at] == null ? 0 : broadcasts[at].size();
                 // An extreme has the bits that the scan gave its row. It matters only beside a broadcast value.
                 if (broadcastsRanges && step.extremes().rows() > 0) {
                     leaves.add(at);
@@ -87,7 +103,28 @@ public final class RangedRecipe {
             } else {
                 leaves.add(at);
             }
+            costs.put(keys[at], costOf(nodes.get(at).cols(), broadcasts[at] == null ? 0 : broadcasts[at].size()));
         }
+    }
+
+    private Lineage keyOf(int at, boolean broadcastsRanges) {
+        RangeCheck.Step step = check.steps().get(at);
+        Lineage.Builder key = Lineage.of(sampled == null ? "ranged step" : "sampled step")
+                .add(nodes.get(at).lineage())
+                .add(step.ends().lineage())
+                .add(step.names().lineage())
+                .add((broadcastsRanges ? step.extremes() : RangeCheck.Step.EXACT).lineage());
+        step.inputs().forEach(input -> key.add(keys[input]));
+        return key.build();
+    }
+
+    private Cost costOf(long cells, long factorCells) {
+        long times = sampled == null ? 1 : TIMES_FOR_SAMPLES;
+        long bytesOfACell = times * Double.BYTES * DOUBLES_OF_A_CELL;
+        return new Cost(
+                times * (FLOPS_OF_A_CELL * cells + 2 * PRODUCTS_OF_A_PRODUCT * factorCells),
+                bytesOfACell * cells,
+                bytesOfACell * factorCells);
     }
 
     private static RangedMatrix ranged(Matrix value, RangeCheck.Step step) {
@@ -104,7 +141,7 @@ public final class RangedRecipe {
     private SampledRanges withSamples(RangedMatrix broadcast, int at) {
         RangeCheck.Step step = check.steps().get(at);
         if (!step.isSampled()) {
-            return SampledRanges.unrelated(broadcast, at);
+            return SampledRanges.unrelated(broadcast, keys[at].a());
         }
         double[] ends = step.ends().values();
         double[] errors = Arrays.copyOfRange(ends, ends.length - RangeCheck.SAMPLES * broadcast.size(), ends.length);
@@ -132,52 +169,64 @@ public final class RangedRecipe {
         return leaves.stream().map(nodes::get).toList();
     }
 
-    public long flopsPerRow() {
-        return (FLOPS_OF_A_CELL * cellsPerRow + 2 * PRODUCTS_OF_A_PRODUCT * factorCells) * timesForSamples();
-    }
-
-    public long bytesFor(int rows) {
-        return (long) Double.BYTES * DOUBLES_OF_A_CELL * (cellsPerRow * rows + factorCells) * timesForSamples();
-    }
-
-    private int timesForSamples() {
-        return sampled == null ? 1 : TIMES_FOR_SAMPLES;
+    /** Of each step, by a key that it has in every recipe that shares it. */
+    public Map<Lineage, Cost> costs() {
+        return costs;
     }
 
     /**
      * The fragment's roots on some rows. Those that are the same in all of them may have a single row, and exact filters are null.
      *
      * @param leaf gives the values of each of the {@link #leaves}
+     * @param computed is used and added to
      */
-    public RangedMatrix[] roots(int rows, IntFunction<Matrix> leaf) {
+    public RangedMatrix[] roots(int rows, Function<RowExpr, Matrix> leaf, Computed computed) {
         RangedMatrix[] values = new RangedMatrix[nodes.size()];
-        for (int i = 0; i < leaves.size(); i++) {
-            values[leaves.get(i)] = RangedMatrix.exact(leaf.apply(i));
-        }
         SampledRanges[] samples = new SampledRanges[nodes.size()];
-        for (int at = 0; at < values.length; at++) {
-            if (nodes.get(at).op() instanceof RowOp.Constant) {
-                values[at] = broadcasts[at];
-                samples[at] = sampled == null ? null : sampled[at];
-            } else if (rounded[at] && used[at]) {
-                RangedMatrix[] inputs = check.steps().get(at).inputs().stream()
-                        .map(input -> values[input])
-                        .toArray(RangedMatrix[]::new);
-                Optional<Matrix> scanned = Optional.ofNullable(values[at]).map(RangedMatrix::value);
-                values[at] = apply(nodes.get(at), inputs, broadcasts[at], rows);
-                if (sampled != null && !values[at].isExact()) {
-                    relate(at, values, samples, rows);
-                }
-                int cols = nodes.get(at).cols();
-                // Only cells of one row ever meet, so all rows can use the same names.
-                values[at] = values[at].named(at, cell -> cell % cols);
-                if (scanned.isPresent()) {
-                    values[at] = atExtremes(
-                            values[at], scanned.get(), check.steps().get(at).extremes());
+        boolean[] needed = new boolean[nodes.size()];
+        roots.forEach(root -> needed[root] = used[root]);
+        for (int at = values.length - 1; at >= 0; at--) {
+            if (needed[at]) {
+                values[at] = computed.values.get(keys[at]);
+                samples[at] = computed.samples.get(keys[at]);
+                if (values[at] == null && rounded[at]) {
+                    check.steps().get(at).inputs().forEach(input -> needed[input] = true);
                 }
             }
         }
+        for (int at = 0; at < values.length; at++) {
+            if (needed[at] && values[at] == null) {
+                compute(at, values, samples, rows, leaf);
+                computed.values.put(keys[at], values[at]);
+                computed.samples.put(keys[at], samples[at]);
+            }
+        }
         return roots.stream().map(root -> values[root]).toArray(RangedMatrix[]::new);
+    }
+
+    private void compute(
+            int at, RangedMatrix[] values, SampledRanges[] samples, int rows, Function<RowExpr, Matrix> leaf) {
+        RowExpr node = nodes.get(at);
+        if (node.op() instanceof RowOp.Constant) {
+            values[at] = broadcasts[at];
+            samples[at] = sampled == null ? null : sampled[at];
+            return;
+        } else if (!rounded[at]) {
+            values[at] = RangedMatrix.exact(leaf.apply(node));
+            return;
+        }
+        RangeCheck.Step step = check.steps().get(at);
+        RangedMatrix[] inputs =
+                step.inputs().stream().map(input -> values[input]).toArray(RangedMatrix[]::new);
+        values[at] = apply(node, inputs, broadcasts[at], rows);
+        if (sampled != null && !values[at].isExact()) {
+            relate(at, values, samples, rows);
+        }
+        // Only cells of one row ever meet, so all rows can use the same names.
+        values[at] = values[at].named(keys[at].a(), cell -> cell % node.cols());
+        if (step.extremes().rows() > 0 && leaves.contains(at)) {
+            values[at] = atExtremes(values[at], leaf.apply(node), step.extremes());
+        }
     }
 
     /** Narrows a step's ranges by its samples, which are null where a value is exact. One that is its own input stays so. */
@@ -205,7 +254,7 @@ public final class RangedRecipe {
                         .toArray(Matrix[]::new),
                 sampled[at] == null ? null : sampled[at].sample(sample),
                 rows);
-        samples[at] = SampledRanges.after(values[at], own.radii(own.full()), rerun, ~at);
+        samples[at] = SampledRanges.after(values[at], own.radii(own.full()), rerun, ~keys[at].a());
         values[at] = samples[at].ranges();
     }
 

@@ -11,10 +11,12 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -177,12 +179,24 @@ public final class Evaluator implements AutoCloseable {
         }
         PlanQueue plans = new PlanQueue(planBytes, () -> request.cancelled() || closed);
         List<CompletableFuture<?>> running = new ArrayList<>();
-        for (RangeCheck check : work.checks()) {
-            int index = work.fragments().indexOf(check.fragment());
-            if (verdicts[index] instanceof Cleared) {
-                running.add(plans.add(List.of(check.fragment()), () -> RangeConsumer.run(passes, request, check))
-                        .exceptionally(failure -> decline(List.of(index), failure, verdicts)));
-            }
+        Function<List<RangeCheck>, List<Integer>> indices = checks -> checks.stream()
+                .map(check -> work.fragments().indexOf(check.fragment()))
+                .toList();
+        List<RangeCheck> cleared = work.checks().stream()
+                .filter(check -> verdicts[work.fragments().indexOf(check.fragment())] instanceof Cleared)
+                .toList();
+        for (CheckGroup group : CheckGroup.of(cleared)) {
+            running.add(plans.add(
+                            group.checks().stream()
+                                    .map(RangeCheck::fragment)
+                                    .distinct()
+                                    .toList(),
+                            () -> RangeConsumer.run(passes, request, group)
+                                    .thenAccept(failed -> decline(
+                                            indices.apply(failed),
+                                            Declined.because(Refusal.ROUNDING_DECIDES),
+                                            verdicts)))
+                    .exceptionally(failure -> decline(indices.apply(group.checks()), failure, verdicts)));
         }
         CompletableFuture<Void> over = CompletableFuture.allOf(running.toArray(CompletableFuture[]::new));
         plans.run();

@@ -101,11 +101,14 @@ public final class Lender implements AutoCloseable {
     }
 
     public Verdict ask(RangeCheck check) {
-        Work work = new Work(List.of(check.fragment()), Set.of(), List.of(check));
+        return askTogether(List.of(check)).getFirst();
+    }
+
+    public List<Verdict> askTogether(List<RangeCheck> checks) {
+        Work work = new Work(checks.stream().map(RangeCheck::fragment).toList(), Set.of(), checks);
         return evaluator
                 .evaluate(ATTEMPT, new AnalystId("analyst"), snapshot, THRESHOLD, work)
-                .join()
-                .getFirst();
+                .join();
     }
 
     /** Makes the site scan again for the plain sums that it would otherwise remember. All its other knowledge stays. */

@@ -68,6 +68,33 @@ class RangeConsumerTest {
         assertThat(answer(BinaryOp.MULTIPLY, 0.1, 0, Scope.FULL, 1e-6)).isInstanceOf(Cells.class);
     }
 
+    /** They share the scaled amounts, but only where the factor has the same range. */
+    @Test
+    void checksThatShareAPassAreJudgedApart() {
+        List<RangeCheck> checks = List.of(
+                scaledAbove(1e-12, 600.1),
+                scaledAbove(1e-12, 600),
+                scaledAbove(1e-3, 300.1),
+                scaledAbove(1e-12, 450.1));
+        assertThat(lender.askTogether(checks).stream().map(verdict -> verdict.answer()))
+                .containsExactly(
+                        new Cells(Matrix.scalar(999)),
+                        Refusal.ROUNDING_DECIDES,
+                        Refusal.ROUNDING_DECIDES,
+                        new Cells(Matrix.scalar(1499)));
+    }
+
+    private RangeCheck scaledAbove(double radius, double threshold) {
+        List<Step> steps = List.of(
+                new Step(List.of(), Step.EXACT),
+                new Step(List.of(), Matrix.column(0.3 - radius, 0.3 + radius)),
+                new Step(List.of(0, 1), Step.EXACT),
+                new Step(List.of(), Step.EXACT),
+                new Step(List.of(2, 3), Step.EXACT));
+        RowExpr above = zip(zip(amounts, BinaryOp.MULTIPLY, 0.3), BinaryOp.GREATER, threshold);
+        return new RangeCheck(new Fragment.Sums(EVERYONE, above), Scope.KINK, steps, List.of(4), Matrix.scalar(0));
+    }
+
     /** The one row's kink reaches 0.3. */
     @Test
     void searchingWithTheAllowanceFindsAWidthOnlyToAFactorOfFour() {
