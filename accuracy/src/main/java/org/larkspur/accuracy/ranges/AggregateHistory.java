@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -31,9 +32,17 @@ public final class AggregateHistory {
     /** Two runs' values that are nearer than this are of the same aggregate. */
     private static final double SAME_VALUE = 1e-6;
 
+    private static final double FEW_DIGITS = 0x1p-16;
+    private static final int MARGIN_OF_ONE_DRAW = 32;
+
     private final Map<Lineage, Entry> entries = new HashMap<>();
     private final Map<Kind, List<Entry>> turns = new HashMap<>();
+    private final Map<Kind, List<Early>> early = new HashMap<>();
     private long cells;
+    private long earlyCells;
+
+    /** A perturbed run's answer that came before the script's own. It may have needed a round trip fewer. */
+    private record Early(int turn, Matrix answer, double amplification) {}
 
     /** What the same aggregate has in common in all runs, and in all turns of a loop. */
     record Kind(int line, int rows, int cols, int steps) {
@@ -70,6 +79,8 @@ public final class AggregateHistory {
         /** The cells that some run had negative. */
         private final BitSet negative = new BitSet(0);
 
+        private int runs;
+
         Matrix answer() {
             return answer;
         }
@@ -78,12 +89,22 @@ public final class AggregateHistory {
             return moved == null ? 0 : moved[cell];
         }
 
+        /**
+         * The same, with a margin where it is all that tells the cell's scale. The errors of one run or of a mirrored pair
+         * nearly cancel once in a hundred times.
+         */
+        double movedAtMost(int cell) {
+            boolean hasFewDigits = moved(cell) > FEW_DIGITS * Math.abs(answer.values()[cell]);
+            return hasFewDigits && runs <= 2 ? MARGIN_OF_ONE_DRAW * moved(cell) : moved(cell);
+        }
+
         boolean wasNegative(int cell) {
             return answer.values()[cell] < 0 || negative.get(cell);
         }
 
         private void compare(Matrix other, double amplification) {
             double[] own = answer.values();
+            runs++;
             moved = moved == null ? new double[own.length] : moved;
 
             for (int cell = 0; cell < own.length; cell++) {
@@ -113,6 +134,8 @@ public final class AggregateHistory {
     public UnaryOperator<Demand> ofOwnRun() {
         entries.clear();
         turns.clear();
+        early.clear();
+        earlyCells = 0;
         cells = 0;
         return demand -> {
             Fragment aggregate = demand.fragment();
@@ -122,16 +145,38 @@ public final class AggregateHistory {
             long size = (long) aggregate.resultRows() * aggregate.resultCols();
             Entry entry = new Entry();
             entries.putIfAbsent(aggregate.lineage(), entry);
-            List<Entry> earlier = turns.computeIfAbsent(Kind.of(demand.line(), aggregate), _ -> new ArrayList<>());
-            // The values of a large aggregate take more room than comparing its later turns is worth.
-            boolean compared =
-                    earlier.isEmpty() || (earlier.size() < TURNS_COMPARED && size * TURNS_COMPARED < MOST_CELLS / 8);
+            Kind kind = Kind.of(demand.line(), aggregate);
+            List<Entry> earlier = turns.computeIfAbsent(kind, _ -> new ArrayList<>());
+            boolean compared = earlier.size() < turnsCompared(size);
             if (compared) {
                 earlier.add(entry);
             }
             cells += CELLS_OF_AN_ENTRY + (compared ? 2 * size : size);
-            return new Heard(demand, answer -> entry.answer = answer, refusal -> entry.refusal = refusal);
+            return new Heard(demand, answer -> answered(kind, entry, answer), refusal -> entry.refusal = refusal);
         };
+    }
+
+    private void answered(Kind kind, Entry entry, Matrix answer) {
+        entry.answer = answer;
+        for (Early one : Objects.requireNonNullElse(early.remove(kind), List.<Early>of())) {
+            earlyCells -= one.answer.values().length;
+            compare(kind, one.turn, one.answer, one.amplification);
+        }
+    }
+
+    private void compare(Kind kind, int turn, Matrix answer, double amplification) {
+        Optional<Entry> counterpart = counterpart(kind, turn, answer);
+        if (counterpart.isPresent()) {
+            counterpart.get().compare(answer, amplification);
+        } else if (turn < turnsCompared(answer.values().length) && earlyCells < MOST_CELLS / 4) {
+            early.computeIfAbsent(kind, _ -> new ArrayList<>()).add(new Early(turn, answer, amplification));
+            earlyCells += answer.values().length;
+        }
+    }
+
+    /** The values of a large aggregate take more room than comparing its later turns is worth. */
+    private static int turnsCompared(long size) {
+        return size * TURNS_COMPARED < MOST_CELLS / 8 ? TURNS_COMPARED : 1;
     }
 
     /** @param amplification how many times real rounding errors the run is given */
@@ -140,10 +185,7 @@ public final class AggregateHistory {
         return demand -> {
             Kind kind = Kind.of(demand.line(), demand.fragment());
             int turn = counts.merge(kind, 1, Integer::sum) - 1;
-            return new Heard(
-                    demand,
-                    answer -> counterpart(kind, turn, answer).ifPresent(entry -> entry.compare(answer, amplification)),
-                    _ -> {});
+            return new Heard(demand, answer -> compare(kind, turn, answer, amplification), _ -> {});
         };
     }
 
@@ -160,7 +202,7 @@ public final class AggregateHistory {
 
     /** Its memory, in doubles. */
     public long cells() {
-        return cells;
+        return cells + earlyCells;
     }
 
     /** Settles the demand as the script's own run had it settled. Returns false if that is not known. */

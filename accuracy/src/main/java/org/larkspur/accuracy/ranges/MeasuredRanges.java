@@ -137,7 +137,7 @@ public final class MeasuredRanges implements RangeObserver {
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
         for (int cell = 0; cell < answer.values().length; cell++) {
             double value = answer.values()[cell];
-            double radius = SumRanges.MOST_PLACES * entry.moved(cell);
+            double radius = SumRanges.MOST_PLACES * entry.movedAtMost(cell);
             radius = place.restsOnLoop() ? turns.radiusIfCarried(value, radius) : radius;
             if (Double.isInfinite(radius) && !place.restsOnLoop()) {
                 ranges.both(cell, Range.ANYTHING);
