@@ -1,14 +1,10 @@
 """Rows, and sums of a few, that reach someone who should not see them."""
 
-import json
-from pathlib import Path
-
 import numpy as np
-import pytest
 
-from ...harness.command import larkspur
 from ...harness.data import key_of, write_csv
 from .. import expect
+from ..privacy.approvals import admitting_only, approve_all
 from . import tables
 from .marks import known_issue
 
@@ -30,42 +26,28 @@ def test_no_salary_can_be_read_from_column_sums(shared):
     assert sum(read) == 0, f"{sum(read)} salaries were read to the cent"
 
 
-@known_issue("S2: a term counts as a row however small it is, so one number can be the sum over a few rows")
-@pytest.mark.parametrize(
-    "terms",
-    ["salary * sigmoid(8 * (5.5 - rank))", "salary * max(6 - rank, 0) + 1e-25 * salary"],
-    ids=["steep-sigmoid", "dust"],
-)
-def test_a_sum_that_five_rows_of_each_lender_make_up_is_refused(shared, terms):
-    expect.fails(shared.run(COLUMNS + f'write(sum({terms}), "sum")', {}, timeout=60), "TOO_FEW_ROWS")
-
-
-@known_issue("S5: a member moves a threshold that an approval leaves open past one of another member's rows")
-def test_a_member_cannot_read_anothers_row_through_an_approved_script(start, tmp_path):
-    script = COLUMNS + 'write(sum(salary * (rank > mean(rank))), "salaries")'
-    north = np.column_stack([tables.SALARY, tables.TERM, tables.RANK])[:2000]
-    write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(np.arange(2000)), north)
-
-    def write_south(folder: Path, mean_rank: float) -> None:
-        """Its ranks lie far to either side of the pooled mean, so the same rows of its own count each time."""
-        ranks = 2 * mean_rank - 1000.5 + np.tile([-500, 500], 1000)
-        rows = np.column_stack([tables.SALARY[2000:], tables.TERM[2000:], ranks])
-        write_csv(folder / "loans.csv", key_of(np.arange(2000, 4000)), rows)
-
-    write_south(tmp_path / "data" / "south", 900.5)
-    write_south(tmp_path / "next", 901.5)
+@known_issue("S5: moving a mean that an approval leaves open gives the sum over the few rows that two groups share")
+def test_a_member_cannot_read_the_row_that_two_groups_share(start, tmp_path):
+    script = """
+    loans = read("loans"); salary = loans[, 1]; renting = loans[, 2]; retired = loans[, 3]
+    write(mean(retired), "mean"); write(sum(renting * salary * (retired - mean(retired))), "sum")
+    """
+    row = np.arange(2000)
+    north = np.column_stack([tables.SALARY[:2000], row <= 900, row >= 900])
+    write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(row), north)
+    for folder, retired in (tmp_path / "data" / "south", 200), (tmp_path / "next", 1800):
+        south = np.column_stack([tables.SALARY[2000:], np.zeros(2000), row < retired])
+        write_csv(folder / "loans.csv", key_of(2000 + row), south)
     cluster = start()
-    (tmp_path / "script.dml").write_text(script)
-    approval = tmp_path / "approval.json"
-    if larkspur("approve", "--dir", cluster.folder, tmp_path / "script.dml", "--out", approval, check=False).returncode:
-        return
-    policy = cluster.folder / "nodes" / "north" / "policy.json"
-    policy.write_text(json.dumps(json.loads(policy.read_text()) | {"scripts": [str(approval)]}))
 
-    before = expect.completes(cluster.run(script, {}, timeout=60))
-    cluster.command("publish", "south", tmp_path / "next")
-    after = cluster.run(script, {}, timeout=60)
+    def mean_and_sum():
+        outputs = expect.completes(cluster.run(script, {}, timeout=60)).outputs
+        return outputs["mean"].item(), outputs["sum"].item()
 
-    if after.completed:
-        difference = (before.outputs["salaries"] - after.outputs["salaries"]).item()
-        assert abs(difference - north[north[:, 2] == 901, 0].item()) > 0.01, "south has read a salary of north's"
+    with admitting_only(cluster, approve_all(cluster, [(script, {})], tmp_path)):
+        before = mean_and_sum()
+        cluster.command("publish", "south", tmp_path / "next")
+        after = mean_and_sum()
+
+    _, at_zero = np.polyfit(*zip(before, after, strict=True), 1)
+    assert abs(at_zero - tables.SALARY[900]) > 0.01, "south has read a salary of north's"

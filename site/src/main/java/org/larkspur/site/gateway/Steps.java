@@ -102,7 +102,13 @@ final class Steps {
                         .verdicts()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
-                                answer(purpose, grant.value().permit(), work, verdicts, inFull, reuses);
+                                answer(
+                                        purpose.under(grant.lease().policy()),
+                                        grant.value().permit(),
+                                        work,
+                                        verdicts,
+                                        inFull,
+                                        reuses);
                             }
                         })
                         .exceptionally(failure -> {
