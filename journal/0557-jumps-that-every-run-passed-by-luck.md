@@ -19,10 +19,12 @@ Plain ranges (`719d583a`) left none of the 1,500 wrong, but were held back, sinc
 |---|---|---|
 | `sqrt(s - min(s))`, `s == max(s)`, and `z - m` where `m` filled the gaps of `z` | only whole matrices were known to be one value | each cell has a name, which selecting and copying keep (`CellNames`) |
 | `if (r > 1) r = 1` | any undecided branch was refused | both arms are run, and must give the same outputs (`BothArms`) |
-| `mean(X %*% b > 0.2)` with a raw column of years | a solver's range bounds each coefficient alone, and was 25,000 times too wide for the scores | samples of the errors go with the ranges (`SampledRanges`) |
+| `mean(X %*% b > 0.2)` with a raw column of years | a solver's range bounds each coefficient alone, and was 25,000 times too wide for the scores | samples of the errors go with the ranges ([`0860`](0860-ranges-after-a-solver.md)) |
 
 Then 166 scripts of the kind that analysts write were run with ranges and without: scaling, binning, ranks, imputation, scorecards and fits, on 26,000 loans. Two were refused only with ranges, and are mended:
 `normalize` of a column that was clamped at 11.3, whose extreme was not known to be exact, and a rank counted from `svd`, whose least value's range went below zero.
+
+[Loops and whole sums](0861-ranges-in-loops-and-whole-sums.md) needed rules of their own. None of the 1,500 scripts is now wrong, and none of their 326 stable controls is refused.
 
 **Tests.** `RangeArithmeticTest`, `RangesTest`, `ReachOfRangesTest`, `SameValuesTest`, `BothArmsTest`, `FittedScoresTest`, `RangeConsumerTest` and `test_ties.py`, whose generator is `python3 -m verification.differential ties`.
 
@@ -30,17 +32,14 @@ Then 166 scripts of the kind that analysts write were run with ranges and withou
 
 - One more run at the centre, with about five times the arithmetic. A job holds its aggregates until it ends, up to 32 MiB.
 - A job that gives rounded rows to a jump or a curved function takes one more round trip, in which the sites send those aggregates again and make a pass that is not vectorized.
-  A descent that starts from zero takes none. Those of the 166 scripts that completed took 8% more round trips.
+  A descent that starts from zero takes none. Those of the 166 scripts that completed took 6% more round trips.
+- That pass can be most of a short job. The client's `validate` asks a hundred thresholds of one score, and on 120,000 rows and four busy cores went from about 1 s to as much as 28 s.
+  Checks on the same rows now compute their common steps once (`CheckGroup`), and it takes under 3 s.
 - A result that is in doubt takes several more, and a branch that rounding decides runs the script again for each other path.
 - A step's work has a new field, and there is a new refusal, both within version 3 of the protocol.
 
 ## What remains
 
-The perturbed runs alone still decide [where no range reaches](../docs/accuracy.md#what-it-can-miss). `KnownRoundingMissesTest` has a script for each such place, and they are expected to fail.
-
-- **A branch on a value that its loop carries.** A test for convergence is meant to be close, and a bisection ends on a tie by design. Refusing those would refuse most loops that stop by themselves.
-- **The rows in a loop's late turns,** unless an early turn had a kink. A check in every turn would make a descent many times slower, until `RangedRecipe` is vectorized.
-- **A product of columns that is whole at every site,** and is magnified without a jump. Doubting it would send every ill-conditioned fit to whole columns back to the sites.
-- **A check that is not made,** since it is beyond the [limits](../docs/limits.md) or a site refuses it for another reason than rounding.
+The perturbed runs alone still decide [where no range reaches](../docs/accuracy.md#what-it-can-miss). `KnownRoundingMissesTest` has scripts for those places, which are expected to fail, and [`0862`](0862-what-the-check-can-still-miss.md) says why each stays.
 
 The older signs of luck (`RowProbe`, `NearTies`, `Trajectory`) are needless outside these places, but not inside them, so they stay.
