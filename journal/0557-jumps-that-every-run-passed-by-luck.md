@@ -32,7 +32,7 @@ Then 166 scripts of the kind that analysts write were run with ranges and withou
 
 - One more run at the centre, with about five times the arithmetic. A job holds its aggregates until it ends, up to 32 MiB.
 - A job that gives rounded rows to a jump or a curved function takes one more round trip, in which the sites send those aggregates again and make a pass that is not vectorized.
-  A descent that starts from zero takes none. Those of the 166 scripts that completed took 6% more round trips.
+  A descent that starts from zero takes none. Those of the 166 scripts that completed took 8% more round trips.
 - That pass can be most of a short job. The client's `validate` asks a hundred thresholds of one score, and on 120,000 rows and four busy cores went from about 1 s to as much as 28 s.
   Checks on the same rows now compute their common steps once (`CheckGroup`), and it takes under 3 s.
 - A result that is in doubt takes several more, and a branch that rounding decides runs the script again for each other path.
