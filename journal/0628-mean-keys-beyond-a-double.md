@@ -11,4 +11,4 @@ Bug P8.
 **Test.** `TableTest.keysOfNineteenDigitsPutSitesInOrderOnBothSidesOfTheWire`.
 
 **Cost.** Protocol: `Holding.mean_key_rest`. Format: eight more bytes in a table's footer, only if they are not zero, so older files read as they did. A table that an
-earlier release imported lacks them until it is imported again.
+earlier release imported lacks them: see [0941](0941-mean-keys-of-older-tables.md).

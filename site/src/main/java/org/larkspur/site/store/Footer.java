@@ -40,6 +40,11 @@ record Footer(
         return !Double.isNaN(meanKey);
     }
 
+    /** A double holds any smaller mean, and that of more distinct keys, which is rounded to a multiple of 2,048. */
+    boolean mayLackMeanKeyRest() {
+        return meanKeyRest == 0 && Math.abs(meanKey) >= 0x1p53 && rows <= 8192;
+    }
+
     ByteBuffer encode() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = new DataOutputStream(bytes);

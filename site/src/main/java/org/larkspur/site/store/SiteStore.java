@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -287,7 +288,9 @@ public final class SiteStore implements AutoCloseable {
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = directory.find(part.table()).orElseThrow();
-            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
+            tables.put(
+                    part.dataset(),
+                    new MappedTable(settings.site(), part.dataset(), file, meanKeyRestOf(file.footer())));
             if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
                 keyHashes.put(
                         file.footer().keys(),
@@ -296,6 +299,22 @@ public final class SiteStore implements AutoCloseable {
             }
         }
         return new Snapshot(publication.version(), tables, keyHashes);
+    }
+
+    /** An earlier release wrote none. Importing the same rows again keeps its file, so the keys are read instead. */
+    private long meanKeyRestOf(Footer footer) {
+        if (footer.mayLackMeanKeyRest()) {
+            try {
+                KeyTally tally = new KeyTally(settings.keyDigestSecret());
+                if (Fingerprints.digest(archive.fingerprints(footer.id()), 0, footer.rows(), tally)
+                        .equals(footer.keys())) {
+                    return Holding.restOf(tally.mean());
+                }
+            } catch (IOException e) {
+                LOG.warn("The keys of table {} cannot be read: {}", footer.id().hex(), e.getMessage());
+            }
+        }
+        return footer.meanKeyRest();
     }
 
     /** The list is rewritten before anything is deleted, so that it never names a table or a source that is gone. */

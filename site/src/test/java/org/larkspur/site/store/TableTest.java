@@ -12,12 +12,14 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Checksum;
@@ -110,6 +112,40 @@ class TableTest {
 
             assertThat(new FederationMap(LOANS, heard).sites())
                     .containsExactly(new SiteId("south"), new SiteId("north"));
+        }
+    }
+
+    @Test
+    void aTableOfAnEarlierReleaseGetsTheRestOfItsMeanKey() throws Exception {
+        long first = 9_000_000_000_000_000_200L;
+        Holding fresh = holding("north", LongStream.range(first, first + 200));
+        try (Stream<Path> files = Files.walk(root)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".table")).toList()) {
+                dropMeanKeyRest(file);
+            }
+        }
+
+        Holding upgraded = holding("north", LongStream.range(first, first + 200));
+
+        assertThat(upgraded.meanKeyRest()).isNotZero().isEqualTo(fresh.meanKeyRest());
+    }
+
+    private static void dropMeanKeyRest(Path table) throws IOException {
+        Footer now = Footer.of(MemorySegment.ofArray(Files.readAllBytes(table))).orElseThrow();
+        Footer old = new Footer(
+                now.id(),
+                now.schema(),
+                now.rows(),
+                now.meanKey(),
+                0,
+                now.keys(),
+                now.secretMark(),
+                now.statistics(),
+                now.checksums());
+        long cells = now.rows() * now.rowBytes();
+        try (FileChannel file = FileChannel.open(table, StandardOpenOption.WRITE)) {
+            file.truncate(cells).write(old.encode(), cells);
         }
     }
 
