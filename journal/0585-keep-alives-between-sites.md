@@ -9,7 +9,7 @@ Bug H15.
 **Fix.** The guess is gone. Each site sends a logged keep-alive every 5 s, and a thread of its own hears the peer meanwhile. Only 60 s in which the site listened, was awake
 and heard nothing end a try. A site listens unless 256 KiB wait unread.
 A partner that has no memory for another build still answers `busy`, and the coordinator then replaces that try before any row is sent. The lender logged
-this as a broken exchange too. It now says that the try is no longer wanted.
+this as a broken exchange too. It now says that the try is no longer wanted. That changed only the words, and such tries could go on without end: see [0940](0940-two-sites-busy-by-turns.md).
 
 **Tests.** `SlowExchangeTest`, on a clock that the test moves.
 

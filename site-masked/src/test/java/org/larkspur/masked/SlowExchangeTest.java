@@ -37,6 +37,7 @@ import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.gateway.PeerLost;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** Two sites have agreed on a product, and one is still busy with its gate's pass. */
 @Timeout(120)
@@ -112,6 +113,27 @@ class SlowExchangeTest {
         assertThat(failureOf(shares.lenders)).isNull();
         assertThat(failureOf(shares.partners)).isNull();
         assertThat(Audit.of(lender.logFolder(), Anchors.NONE).clean()).isTrue();
+    }
+
+    /** A plain time limit will not do, since a pass over a large table at a busy site may take longer than this. */
+    @Test
+    @KnownIssue("H15: nothing tells a peer that is stuck, but sends keep-alives, from one that is at work")
+    void aPeerThatSendsOnlyKeepAlivesIsGivenUp() throws Exception {
+        Shares shares = agreed();
+
+        for (int round = 0; round < 72 && !shares.partners.isDone(); round++) {
+            long byLender = keepAlivesOf(lender);
+            long byPartner = keepAlivesOf(partner);
+            time.advance(Duration.ofSeconds(25));
+            while ((keepAlivesOf(lender) == byLender || keepAlivesOf(partner) == byPartner)
+                    && !shares.partners.isDone()) {
+                Thread.sleep(10);
+            }
+        }
+
+        assertThat(shares.partners)
+                .as("after half an hour in which the lender read no row")
+                .isDone();
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
@@ -49,6 +50,9 @@ final class TestSite implements AutoCloseable {
 
     /** No pass ends before this does. */
     volatile CompletableFuture<Void> scansUntil = CompletableFuture.completedFuture(null);
+
+    /** Set it before the site starts. */
+    Optional<MaskedExchange> joins = Optional.empty();
 
     private final DatasetName dataset;
     private Gateway gateway;
@@ -84,7 +88,7 @@ final class TestSite implements AutoCloseable {
         evaluator = new Evaluator(
                 1, new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), root.resolve("spill")), HeldScan::new);
         PolicyFile policy = new PolicyFile(policyFile());
-        gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), scheduler);
+        gateway = new Gateway(marks, store, policy, log, evaluator, joins, scheduler);
         gateway.dial(dialer, coordinators);
     }
 
@@ -98,6 +102,10 @@ final class TestSite implements AutoCloseable {
 
     DataVersion publish(DatasetName name, int edition) throws IOException {
         return store.publish(Map.of(name, rows(edition)));
+    }
+
+    void publishWithTheKeysOf(TestSite other, DatasetName name) throws IOException {
+        store.publish(Map.of(name, other.rows(0)));
     }
 
     Optional<String> fault() {

@@ -197,6 +197,7 @@ final class SimulatedSite {
             case STEP ->
                 awaitReply(message.getStep().getTerm(), message.getStep().getStamp());
             case CLOSE -> highestTerm = Math.max(highestTerm, message.getClose().getTerm());
+            case CALL_OFF -> {}
 
             case BEAT, KIND_NOT_SET -> {
                 highestTerm = Math.max(highestTerm, message.getBeat().getTerm());

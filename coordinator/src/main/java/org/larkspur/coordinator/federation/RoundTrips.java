@@ -145,7 +145,10 @@ final class RoundTrips {
                         return complete;
                     }
                 }
-                case ReplyCollector.Deferred _ -> backOff(tryNumber);
+                case ReplyCollector.Deferred _ -> {
+                    callOff(stamp, collector.owing());
+                    backOff(tryNumber);
+                }
                 case ReplyCollector.Broken _ -> broken++;
                 case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site);
                 case ReplyCollector.Deposed _ -> throw RoundTripFailures.deposed();
@@ -223,6 +226,15 @@ final class RoundTrips {
         for (SiteId site : sites) {
             bytesTo.add(hub.member(site).send(mirror -> request.to(site, wireStamp, inFull.contains(site), mirror)));
         }
+    }
+
+    /** A site that kept this try would have no room for the next, and two sites could then be busy by turns for ever. */
+    private void callOff(Stamp stamp, List<SiteId> sites) {
+        ByteString message = Wire.ToSite.newBuilder()
+                .setCallOff(Identifiers.encode(stamp))
+                .build()
+                .toByteString();
+        sites.forEach(site -> bytesTo.add(hub.member(site).send(_ -> message)));
     }
 
     private void backOff(int asks) throws InterruptedException {

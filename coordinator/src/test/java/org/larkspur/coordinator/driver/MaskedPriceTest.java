@@ -16,6 +16,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.MaskedTraffic;
 import org.larkspur.planner.rewrite.SiteGroups;
+import org.larkspur.testing.KnownIssue;
 
 /** What `explain` says of the masked bytes, against the products that the script and its accuracy check then ask for. */
 class MaskedPriceTest {
@@ -60,6 +61,15 @@ class MaskedPriceTest {
         long price = priceOf(script);
 
         assertThat(sentBy(script)).isBetween(price * 4 / 5, price);
+    }
+
+    @Test
+    @KnownIssue("P6: the copies that the check adds after a close call are not in the price")
+    void aCloseCallStaysUnderThePrice() throws InterruptedException {
+        String script = "B = t(log(Z + 1000)) %*% (y - mean(y))";
+        long price = priceOf(script);
+
+        assertThat(sentBy(script)).isLessThanOrEqualTo(price);
     }
 
     @Test

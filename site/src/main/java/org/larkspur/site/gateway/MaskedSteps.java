@@ -90,6 +90,10 @@ final class MaskedSteps {
                 });
     }
 
+    void callOff(Stamp stamp) {
+        running.remove(stamp.attempt(), stamp);
+    }
+
     private OutgoingMessage refusal(Purpose purpose, Purpose logged, Throwable failure) {
         if (failure instanceof PeerLost lost) {
             return OutgoingMessage.peerLost(coordinator, purpose.stamp(), logged, lost.silence());

@@ -100,6 +100,7 @@ final class Session {
             case BEAT -> beat(message.getBeat());
             case OPEN -> open(message.getOpen());
             case STEP -> steps.take(message.getStep());
+            case CALL_OFF -> masked.callOff(Identifiers.decode(message.getCallOff()));
 
             case CLOSE ->
                 attempts.close(

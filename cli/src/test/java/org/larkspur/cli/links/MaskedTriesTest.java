@@ -1,0 +1,181 @@
+package org.larkspur.cli.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Hub;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Verdict;
+import org.larkspur.gate.joint.AdditiveShare;
+import org.larkspur.protocol.Wire;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.gateway.PeerLost;
+import org.larkspur.testing.KnownIssue;
+
+/** How a coordinator tries a masked product again. The gateways are real, and the exchange between the sites is not. */
+@Timeout(120)
+class MaskedTriesTest {
+    private static final DatasetName CARDS = new DatasetName("cards");
+    private static final DatasetName SCORES = new DatasetName("scores");
+
+    /** Only the gate can make a share, so this is the outcome of a try that both sites ran. */
+    private static final Refusal MET = Refusal.KEYS_INTERLEAVE;
+
+    private final RoomForOne lender = new RoomForOne(false);
+    private final RoomForOne partner = new RoomForOne(true);
+    private volatile boolean linkIsDown;
+    private Simulation world;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        world = new Simulation(root);
+        world.lender1.joins = Optional.of(lender);
+        world.partner.joins = Optional.of(partner);
+        world.started();
+        world.lender1.publish(CARDS, 0);
+        world.partner.publishWithTheKeysOf(world.lender1, SCORES);
+        world.advance(1);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        world.close();
+    }
+
+    @Test
+    void twoSitesWithRoomForOneProductAreNotBusyByTurns() throws Exception {
+        partner.fullFor = 1;
+
+        Future<List<Answer>> product = askForTheProduct(world.hub());
+        while (!product.isDone() && lender.tries < 30) {
+            tick();
+        }
+
+        assertThat(product).as("after %d tries", lender.tries).isDone();
+        assertThat(world.finish(product)).contains(MET);
+    }
+
+    @Test
+    @KnownIssue("H13: a new leader starts a pair's two minutes again")
+    void anOutageBetweenTwoSitesIsTimedAcrossLeaders() throws Exception {
+        linkIsDown = true;
+        var _ = askForTheProduct(world.hub());
+        pass(100);
+
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2);
+        Future<List<Answer>> resumed = askForTheProduct(world.hub(Simulation.SECOND));
+        pass(40);
+
+        assertThat(resumed).as("140 s into the outage").isDone();
+    }
+
+    private Future<List<Answer>> askForTheProduct(Hub hub) throws Exception {
+        Federation job = world.finish(
+                world.begin(() -> hub.open(Questions.attempt("job"), Questions.SUBMISSION, Set.of(CARDS, SCORES))));
+        Fragment product = new Fragment.Moments(
+                Cohort.allOf(CARDS),
+                RowExpr.source(CARDS, TestSite.COLS),
+                RowExpr.source(SCORES, TestSite.COLS),
+                RowExpr.ONE);
+        return world.asking(job, new Work(List.of(product), Set.of()));
+    }
+
+    private void pass(int seconds) throws InterruptedException {
+        for (int tick = 0; tick < 4 * seconds; tick++) {
+            tick();
+        }
+    }
+
+    /** A build has a thread of its own, which the simulation does not wait for. */
+    private void tick() throws InterruptedException {
+        Thread.sleep(2);
+        world.advance(0.25);
+        lender.dropIfUnwanted();
+        partner.dropIfUnwanted();
+        if (lender.held.isPresent() && lender.held.map(Try::stamp).equals(partner.held.map(Try::stamp))) {
+            lender.end(Declined.because(MET));
+            partner.end(Declined.because(MET));
+        }
+    }
+
+    private record Try(Stamp stamp, BooleanSupplier wanted, CompletableFuture<AdditiveShare> share) {}
+
+    /** Like a real site, it frees a try's memory a moment after the try has ceased to be wanted. */
+    private final class RoomForOne implements MaskedExchange {
+        private final boolean listens;
+        volatile Optional<Try> held = Optional.empty();
+        int fullFor;
+        int tries;
+
+        RoomForOne(boolean listens) {
+            this.listens = listens;
+        }
+
+        void dropIfUnwanted() {
+            if (held.isPresent() && !held.get().wanted().getAsBoolean()) {
+                end(new PeerLost(Optional.empty()));
+            }
+        }
+
+        void end(Throwable why) {
+            Try over = held.orElseThrow();
+            held = Optional.empty();
+            over.share().completeExceptionally(why);
+        }
+
+        @Override
+        public CompletableFuture<AdditiveShare> multiply(
+                Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
+            if (linkIsDown) {
+                return CompletableFuture.failedFuture(new PeerLost(Optional.empty()));
+            } else if (++tries <= fullFor || held.isPresent()) {
+                return CompletableFuture.failedFuture(new CancellationException());
+            }
+            held = Optional.of(new Try(purpose.stamp(), wanted, new CompletableFuture<>()));
+            return held.get().share();
+        }
+
+        @Override
+        public Optional<MaskedTerms> terms() {
+            return Optional.of(new MaskedTerms(Set.of("*"), listens, 50));
+        }
+
+        @Override
+        public Optional<Refusal> objectionTo(Wire.Deal deal, Purpose purpose, Work work) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Optional<Refusal> objectionTo(Wire.Reuse reuse) {
+            return Optional.empty();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
