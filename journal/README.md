@@ -415,4 +415,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0930](0930-what-a-job-held-uncharged.md) | H18, again: one analyst's running jobs filled the heap with what was charged to nobody |
 | [0931](0931-a-cache-for-every-stranger.md) | S7, again: strangers' connections took most of a heap |
 | [0932](0932-ports-that-tests-shared.md) | Tests that could take each other's ports |
+| [0940](0940-two-sites-busy-by-turns.md) | Two sites that were busy by turns |
+| [0941](0941-mean-keys-of-older-tables.md) | Mean keys of older tables |
 | [0950](0950-approving-a-fused-scores-premise.md) | Approving a fused score's premise |
