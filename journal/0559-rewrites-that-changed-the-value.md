@@ -19,5 +19,5 @@ loop keeps its score instead, and three factors across sites or a `prod` are ref
 is refused where a bad order of the rows would leave the range, even if the actual one does not.
 
 **What remains.** A sum below 1e-290 can be taken for zero. Disjoint indicators give true zeros in every table, and only a pass could tell the two apart. A premise on each table
-would cost every job on a shared table a pass. And a cell of 2^10 is still large beside columns of 1e-5. A premise holds row by row, so it cannot compare
-two columns' typical sizes, and giving up at 2^-6 would restart nearly every fit. Each has a test that is expected to fail.
+would cost every job on a shared table a pass. Its test is expected to fail. A cell of 2^10 is still large beside columns of 1e-5,
+which [0951](0951-the-rounding-of-a-shrunken-coefficient.md) mends.

@@ -126,6 +126,11 @@ public final class PlannedRun {
         return premises.regroupingStage().map(replanner::restartWithout);
     }
 
+    /** At most how many times larger the script's own rounding is than that of the regrouped products. */
+    public double understatement() {
+        return lowering.understatement();
+    }
+
     private void advance() {
         if (++rounds > MOST_ROUNDS) {
             throw new LarkspurException(

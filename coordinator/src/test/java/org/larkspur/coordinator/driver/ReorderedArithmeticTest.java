@@ -98,6 +98,9 @@ class ReorderedArithmeticTest {
                 "var(rowSums(cbind(opened, z, -opened)))",
                 "cov((x * 1e12 + z) - x * 1e12, X[, 2])",
                 "sum(read('signs') * (cbind(opened, z) %*% matrix('1 0.3', 2, 1) - opened))",
+                "sum(read('signs') * (opened + z))",
+                "sum(read('signs') * (1.6e12 + z))",
+                "t(read('signs')) %*% (opened + z)",
                 "sum(cbind(opened, z, -opened))",
                 "sum(cbind(x * 1e12, z, -x * 1e12))",
                 "sum(cbind(opened + 0.1, z - 1.6e12))",
@@ -119,6 +122,7 @@ class ReorderedArithmeticTest {
                 "cov(x + 2020 + z, x)",
                 "cov(x + z - x, X[, 2])",
                 "sum(x * z * X[, 2])",
+                "sum(read('signs') * (z + x + 2020))",
                 "sum(x > 0 & z > 1.5) + sum((tanh(X %*% matrix(1, 8, 1)) < 2) - (z > 0))",
                 "prod(1 + x / 100)",
                 "prod(x > 0) + prod(sigmoid(x) / 9) + prod(sigmoid(x) * (x > 0)) + 1 / prod(3 + abs(x)) + 1"
@@ -146,6 +150,12 @@ class ReorderedArithmeticTest {
         assertRightOrRefused(withPartner() + """
                 zeros = 0 * x; tiny = exp(X / 8 - 710); w = matrix(0.3, 8, 1)
                 for (i in 1:3) B = i * """ + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum((x + z) * 1e-200 * 1e-200 * 1e300)", "sum(z * 1e-210 * 1e-190 * 1e300 * x)"})
+    void extremeConstantsAreNotRegroupedAcrossSites(String value) {
+        scripts.assertFails(withPartner() + "B = " + value, ErrorCode.CROSS_SITE_ROWS);
     }
 
     @ParameterizedTest
@@ -196,7 +206,6 @@ class ReorderedArithmeticTest {
     }
 
     @Test
-    @KnownIssue("R9: a fused score leaves out the rounding of a modest column that dwarfs the others")
     void aModestColumnRoundsAScoreOfTinyOnes() throws InterruptedException {
         assertRightOrRefused("""
                 W = cbind(1000 + X[, 1] / 1e6, X[, 2:3] / 1e6)

@@ -242,7 +242,15 @@ public final class Bilinear {
                 case DIAGONAL -> lefts[i] + rights[i];
                 case TRACE -> leftSizes.ofAllColumns() + rightSizes.ofAllColumns();
             };
-            inexact[i] += excess * Math.abs(cells[i]);
+            double hidden = switch (part) {
+                case WHOLE -> leftSizes.hiddenByBalance(i / rightCols, rightSizes, i % rightCols);
+                case DIAGONAL -> leftSizes.hiddenByBalance(i, rightSizes, i);
+                case TRACE ->
+                    IntStream.range(0, leftCols)
+                            .mapToDouble(col -> leftSizes.hiddenByBalance(col, rightSizes, col))
+                            .sum();
+            };
+            inexact[i] += excess * Math.abs(cells[i]) + (cells[i] == Math.rint(cells[i]) ? 0 : hidden);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }

@@ -151,6 +151,7 @@ public final class GramTable {
             double added = Math.abs(line.offset());
             double mean = axis.offsetOf(line);
             double spread = 0;
+            double balanced = 0;
             for (int e = 0; e < line.index().length; e++) {
                 int at = axis.position[line.index()[e]];
                 double beyondPivot = sumOfColumn.applyAsDouble(line.index()[e]) / weight;
@@ -159,10 +160,19 @@ public final class GramTable {
                 // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
                 double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
                 spread += Math.abs(line.coef()[e] * deviation);
+                balanced += beyondPivot == 0 && isBalanced(at, first) ? Math.abs(line.coef()[e]) : 0;
             }
-            sizes[i] = new RowSizes.Size(added, mean, spread);
+            sizes[i] = new RowSizes.Size(added, mean, spread, balanced * Math.sqrt(Math.abs(weight)));
         }
         return sizes;
+    }
+
+    /** Of a column that adds up to its pivot exactly: whether that is zero although its cells are not, and no squares tell their size. */
+    private boolean isBalanced(int at, boolean first) {
+        return !symmetric
+                && (first ? left : right).pivot[at] == 0
+                && IntStream.range(0, (first ? right : left).ones())
+                        .anyMatch(other -> Math.abs(cells[first ? at * width + other : other * width + at]) > 0);
     }
 
     private double leftSum(int col) {

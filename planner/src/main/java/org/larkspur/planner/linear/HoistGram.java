@@ -176,7 +176,7 @@ public final class HoistGram {
                     .ifPresent(sides::add);
         }
         int cols = summed.cols();
-        if (sides.size() < 2) {
+        if (sides.size() < 2 || factors.stream().anyMatch(Factors::isExtremeConstant)) {
             return forms.of(summed).map(form -> new Bilinear(cohort, form, ONES.widenedTo(cols), part, false));
         }
         factors.remove(sides.get(0));

@@ -1,5 +1,6 @@
 package org.larkspur.planner.linear;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,18 +19,22 @@ final class RowSizes {
      *
      * @param added the magnitudes of all that went into it, even if it has been taken off again
      * @param spread roughly how far it is from its mean
+     * @param balanced the norm of its columns that add up to exactly zero, if they are signs, the smallest whole numbers that do
      */
-    record Size(double added, double mean, double spread) {}
+    record Size(double added, double mean, double spread, double balanced) {}
 
     private final int cols;
+    private final double[] balanced;
     private final Map<Term, Size[]> terms = new LinkedHashMap<>();
 
     RowSizes(int cols) {
         this.cols = cols;
+        this.balanced = new double[cols];
     }
 
     /** A term may be in several tables. The one with its squares knows its spread best. */
     void add(Term term, Size[] sizes, boolean fromSquares) {
+        Arrays.setAll(balanced, col -> Math.max(balanced[col], sizes[col].balanced));
         if (fromSquares || !terms.containsKey(term)) {
             terms.put(term, sizes);
         }
@@ -37,6 +42,20 @@ final class RowSizes {
 
     double[] ofEachColumn() {
         return IntStream.range(0, cols).mapToDouble(col -> excess(col, col + 1)).toArray();
+    }
+
+    /** A balanced column takes the other side's level out of their product, but not the rounding of each row at that level. */
+    double hiddenByBalance(int col, RowSizes other, int otherCol) {
+        return hides(col, other, otherCol) + other.hides(otherCol, this, col);
+    }
+
+    private double hides(int col, RowSizes other, int otherCol) {
+        return balanced[col] == 0
+                ? 0
+                : other.terms.values().stream()
+                        .mapToDouble(sizes -> balanced[col] * sizes[otherCol].added)
+                        .filter(Double::isFinite)
+                        .sum();
     }
 
     double ofAllColumns() {

@@ -22,6 +22,7 @@ public final class SplitFactors {
         }
         List<RowExpr> factors = Conjuncts.of(Factors.of(input), groups);
         if (groups.together(input.datasets())
+                || factors.stream().anyMatch(Factors::isExtremeConstant)
                 || !factors.stream().allMatch(factor -> groups.together(factor.datasets()))) {
             return fragment;
         }

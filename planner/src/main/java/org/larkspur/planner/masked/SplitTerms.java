@@ -20,6 +20,7 @@ import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.CompensatedSum;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.rewrite.Factors;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
@@ -71,7 +72,7 @@ public final class SplitTerms {
         List<Term> unsplit = List.of(new Term(value, 1));
         if (depth == 0
                 || groups.together(value.datasets())
-                || value.inputs().stream().anyMatch(SplitTerms::isExtremeConstant)) {
+                || value.inputs().stream().anyMatch(Factors::isExtremeConstant)) {
             return unsplit;
         }
         Function<Integer, List<Term>> input = at -> termsOf(value.input(at), groups, depth - 1);
@@ -92,11 +93,6 @@ public final class SplitTerms {
             default -> unsplit;
         };
         return terms.size() <= MOST_TERMS ? terms : unsplit;
-    }
-
-    /** Its product with each term could underflow or overflow where that with their sum does not. */
-    private static boolean isExtremeConstant(RowExpr value) {
-        return value.op() instanceof RowOp.Constant(Matrix row) && !SafeRange.containsAll(row);
     }
 
     private static List<Term> negated(List<Term> terms) {

@@ -96,6 +96,10 @@ public final class Lowering {
         return new LiveValue(line, materialization.at(line), cohort -> rules.apply(stages, cohort, value));
     }
 
+    public double understatement() {
+        return rules.understatement();
+    }
+
     public boolean canConfirm(Bound premise) {
         return rules.canConfirm(premise);
     }

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -36,6 +38,11 @@ public final class Factors {
                 .sorted(Comparator.comparing(RowExpr::lineage))
                 .reduce((left, right) -> left.zip(BinaryOp.MULTIPLY, right))
                 .orElse(RowExpr.ONE);
+    }
+
+    /** Such a factor must stay where the script has it: in another place, other products would underflow or overflow. */
+    public static boolean isExtremeConstant(RowExpr value) {
+        return value.op() instanceof RowOp.Constant(Matrix row) && !SafeRange.containsAll(row);
     }
 
     private static List<RowExpr> split(RowExpr node) {

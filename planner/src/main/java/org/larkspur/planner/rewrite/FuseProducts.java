@@ -47,6 +47,7 @@ public final class FuseProducts implements Rule {
 
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
     private final Rounding rounding;
+    private double understatement = 1;
 
     public FuseProducts(Rounding rounding) {
         this.rounding = rounding;
@@ -55,6 +56,11 @@ public final class FuseProducts implements Rule {
     @Override
     public RowExpr apply(RowExpr expr) {
         return nodes.of(expr).sum.expr;
+    }
+
+    /** At most how many times larger a term of the script's products has been than the fused term, and so its rounding. */
+    public double understatement() {
+        return understatement;
     }
 
     /** What must hold of the rows for {@link #apply} to leave the fragment's value as it is. */
@@ -93,6 +99,7 @@ public final class FuseProducts implements Rule {
         inputs.forEach(input -> regrouped.addAll(input.regrouped));
         if (sum.fused) {
             regrouped.add(new Bound(sum.product.view, sum.product.largestHarmlessCell()));
+            understatement = Math.max(understatement, sum.product.shrinkage());
         }
         return new Rewritten(sum, regrouped, sum.fused || (inheritsDoubt && ZeroSigns.passThrough(node)));
     }
@@ -136,6 +143,16 @@ public final class FuseProducts implements Rule {
                 largest = Math.abs(cells[i]) < LEAST_SHARE_OF_PEAK * cellPeaks[i] ? LARGEST_MODEST_CELL : largest;
             }
             return largest;
+        }
+
+        /** A coefficient of which next to nothing is left does not count, since its premise ends the fusing. */
+        double shrinkage() {
+            double[] cells = factor.values();
+            return IntStream.range(0, cells.length)
+                    .filter(i -> cells[i] != 0 && !SafeRange.cancels(cells[i], cellPeaks[i]))
+                    .mapToDouble(i -> cellPeaks[i] / Math.abs(cells[i]))
+                    .max()
+                    .orElse(1);
         }
 
         boolean isRemnant() {

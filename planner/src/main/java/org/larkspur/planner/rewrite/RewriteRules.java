@@ -14,13 +14,15 @@ import org.larkspur.language.Rounding;
 /** The rewrites of one run, in the order in which they apply. */
 public final class RewriteRules {
     private final SiteGroups groups;
+    private final FuseProducts fusion;
     private final Map<Stage, List<Rule>> rules = new EnumMap<>(Stage.class);
 
     public RewriteRules(RowMemo<RowTraits> traits, SiteGroups groups, Rounding rounding) {
         this.groups = groups;
+        this.fusion = new FuseProducts(rounding);
         rules.put(Stage.LOGICAL, List.of(new PushFilter(traits, groups)));
         rules.put(Stage.SCAN, List.of(new ScaleEachPart()));
-        rules.put(Stage.FUSION, List.of(new FuseProducts(rounding)));
+        rules.put(Stage.FUSION, List.of(fusion));
     }
 
     public List<Rule> of(Stage stage) {
@@ -57,6 +59,10 @@ public final class RewriteRules {
             }
         }
         return value;
+    }
+
+    public double understatement() {
+        return fusion.understatement();
     }
 
     public boolean canConfirm(Bound premise) {
