@@ -53,6 +53,12 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
                 || (op instanceof RowOp.Unary(UnaryOp function) && TO_WHOLES.contains(function));
     }
 
+    private static boolean isZerothPower(RowExpr node) {
+        return node.op().equals(new RowOp.Binary(BinaryOp.POWER))
+                && node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
+                && exponents.isZero();
+    }
+
     /** Whether another engine may have other values here. */
     boolean mayBeRounded() {
         return inexact || fractional;
@@ -80,7 +86,7 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
                 && Arrays.stream(row.values()).anyMatch(Exposure::looksRounded);
         return new Exposure(
                 beneath.inexact || Perturbation.rounds(node),
-                (all.fractional || fractional) && !makesWhole(node.op()),
+                (all.fractional || fractional) && !makesWhole(node.op()) && !isZerothPower(node),
                 beneath.jumpsAfterInexact,
                 beneath.discontinuities,
                 all.depth + 1);

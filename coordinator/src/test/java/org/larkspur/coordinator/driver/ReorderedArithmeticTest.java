@@ -169,6 +169,11 @@ class ReorderedArithmeticTest {
     }
 
     @Test
+    void aZerothPowerHasNoRounding() throws InterruptedException {
+        scripts.assertRight("B = cov(X[, 1], (X[, 2] / 0.3) ^ 0)");
+    }
+
+    @Test
     void aCarriedScoreWhoseCoefficientsReturnToZeroCompletes() throws InterruptedException {
         scripts.assertRight("""
                 B = matrix(0.1, 8, 1); s = X %*% B; y = X[, 1] + X[, 2] > 0
