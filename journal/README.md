@@ -418,3 +418,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0940](0940-two-sites-busy-by-turns.md) | Two sites that were busy by turns |
 | [0941](0941-mean-keys-of-older-tables.md) | Mean keys of older tables |
 | [0950](0950-approving-a-fused-scores-premise.md) | Approving a fused score's premise |
+| [0951](0951-the-rounding-of-a-shrunken-coefficient.md) | The rounding of a shrunken coefficient (R9) |
+| [0952](0952-extreme-constants-across-sites.md) | Extreme constants across sites (R9) |
+| [0953](0953-balanced-signs-hide-a-level.md) | Balanced signs hide a level (R10) |
+| [0954](0954-a-zeroth-power-is-whole.md) | A zeroth power is whole |

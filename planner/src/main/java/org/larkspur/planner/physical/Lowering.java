@@ -104,6 +104,10 @@ public final class Lowering {
         return groups;
     }
 
+    public double understatement() {
+        return rules.understatement();
+    }
+
     public boolean canConfirm(Bound premise) {
         return rules.canConfirm(premise);
     }
