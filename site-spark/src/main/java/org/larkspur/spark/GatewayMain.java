@@ -3,7 +3,6 @@ package org.larkspur.spark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.SiteMain;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.SparkDriver;
@@ -17,7 +16,7 @@ public final class GatewayMain {
     /** Takes the site's configuration, and then its workers'. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[1]));
-        PrivateFolder.forOwner(config.scratchDir());
+        WorkersConfig.privateFolder(config.scratchDir());
         SparkSettings settings = SparkSettings.of(config);
         List<String> names =
                 config.workers().stream().map(WorkersConfig.Worker::name).toList();

@@ -14,7 +14,6 @@ import org.apache.spark.rpc.RpcEndpointRef;
 import org.apache.spark.rpc.RpcEnv;
 import org.apache.spark.rpc.RpcTimeout;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.ProcessHealth;
@@ -37,7 +36,7 @@ public final class MasterMain {
     public static void main(String[] arguments) throws IOException {
         FatalErrors.install();
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[0]));
-        PrivateFolder.forOwner(config.scratchDir());
+        WorkersConfig.privateFolder(config.scratchDir());
         SparkSettings settings = SparkSettings.of(config);
         RpcEnv rpc = Master.startRpcEnvAndEndpoint(config.masterHost(), settings.masterPort(), 0, settings.daemon())
                 ._1();

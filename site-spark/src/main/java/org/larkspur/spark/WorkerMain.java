@@ -9,7 +9,6 @@ import org.apache.spark.deploy.worker.Worker;
 import org.apache.spark.rpc.RpcAddress;
 import org.apache.spark.rpc.RpcEnv;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.ProcessHealth;
@@ -25,8 +24,8 @@ public final class WorkerMain {
         FatalErrors.install();
         WorkersConfig config = WorkersConfig.read(Path.of(arguments[0]));
         WorkersConfig.Worker own = config.worker(arguments[1]);
-        PrivateFolder.forOwner(own.stateDir());
-        PrivateFolder.forOwner(config.scratchDir());
+        WorkersConfig.privateFolder(own.stateDir());
+        WorkersConfig.privateFolder(config.scratchDir());
         Worker worker = start(config, own);
         try (OperatorPages _ = health(worker, config, own).serveAt(config.workerHttp())) {
             worker.rpcEnv().awaitTermination();

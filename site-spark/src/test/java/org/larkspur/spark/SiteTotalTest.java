@@ -95,9 +95,14 @@ class SiteTotalTest {
     @Test
     void rowsThatAreTooFewInEachShardAreEnoughTogether() {
         RowExpr sixty = column(Loans.SIXTY_ONES);
+        // Two of these dominate a shard, and yet the site's other rows are not negligible beside all six.
+        RowExpr lowSpikes = column(Loans.ONE_SPIKE_A_BLOCK).zip(BinaryOp.MIN, RowExpr.constant(1e5));
+        RowExpr sixtySpikes =
+                sixty.zip(BinaryOp.MULTIPLY, RowExpr.constant(1e9)).zip(BinaryOp.ADD, column(1));
         Stream.of(
                         new Fragment.Sums(ALL, sixty),
-                        new Fragment.Sums(ALL, column(Loans.ONE_SPIKE_A_BLOCK)),
+                        new Fragment.Sums(ALL, lowSpikes),
+                        new Fragment.Sums(ALL, sixtySpikes),
                         new Fragment.Sums(ALL, column(Loans.SOME_MISSING)),
                         new Fragment.Sums(ALL.and(List.of(sixty)), column(1)),
                         new Fragment.Sums(ALL.and(List.of(sixty)), column(2)),
@@ -116,6 +121,8 @@ class SiteTotalTest {
         assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_ONES))))
                 .isInstanceOf(Refusal.class);
         assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.TWO_SPIKES))))
+                .isEqualTo(Refusal.DOMINATED_CELL);
+        assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.ONE_SPIKE_A_BLOCK))))
                 .isEqualTo(Refusal.DOMINATED_CELL);
         assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.THIRTY_TWOS_AMONG_ONES))))
                 .isEqualTo(Refusal.NEARLY_CONSTANT);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.protocol.disk.PrivateFolder;
 
 /**
  * The Spark cluster of one site, as one JSON file that is the same on all of its machines.
@@ -53,6 +54,11 @@ public record WorkersConfig(
 
     public void write(Path file) throws IOException {
         JsonFile.write(file, this);
+    }
+
+    /** Makes a folder of one of Spark's processes if need be, and closes it to other users. */
+    public static Path privateFolder(Path folder) throws IOException {
+        return PrivateFolder.forOwner(folder);
     }
 
     public SiteConfig.Http masterHttp() {

@@ -10,7 +10,6 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
 import org.larkspur.protocol.FatalErrors;
-import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.site.warmup.SiteWarmUp;
 import org.larkspur.spark.wire.GatewayEndpoint;
@@ -64,7 +63,7 @@ public final class ScanPlugin implements SparkPlugin {
         WorkersConfig.Worker worker = config.worker(System.getenv(WorkersConfig.NAME_VARIABLE));
         ShardScanner scanner = new ShardScanner(
                 new WorkerIncarnation(worker.name(), context.executorID(), worker.host()),
-                PrivateFolder.forOwner(worker.stateDir()),
+                WorkersConfig.privateFolder(worker.stateDir()),
                 config.workerThreads(),
                 config.workerMemoryBytes(),
                 call -> ask(context, call));
