@@ -415,4 +415,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0930](0930-what-a-job-held-uncharged.md) | H18, again: one analyst's running jobs filled the heap with what was charged to nobody |
 | [0931](0931-a-cache-for-every-stranger.md) | S7, again: strangers' connections took most of a heap |
 | [0932](0932-ports-that-tests-shared.md) | Tests that could take each other's ports |
+| [0940](0940-two-sites-busy-by-turns.md) | Two sites that were busy by turns |
+| [0941](0941-mean-keys-of-older-tables.md) | Mean keys of older tables |
 | [0950](0950-approving-a-fused-scores-premise.md) | Approving a fused score's premise |
+| [0951](0951-the-rounding-of-a-shrunken-coefficient.md) | The rounding of a shrunken coefficient (R9) |
+| [0952](0952-extreme-constants-across-sites.md) | Extreme constants across sites (R9) |
+| [0953](0953-balanced-signs-hide-a-level.md) | Balanced signs hide a level (R10) |
+| [0954](0954-a-zeroth-power-is-whole.md) | A zeroth power is whole |
