@@ -27,8 +27,11 @@ final class BothArms {
     private final double tolerance;
     private final Deque<Map<Fork.Visit, Boolean>> open = new ArrayDeque<>();
 
-    /** @param forks the branches on the way to the verdict that rounding decided, in order */
-    record Path(AccuracyVerdict verdict, List<Fork> forks, boolean reordered) {}
+    /**
+     * @param forks the branches on the way to the verdict that rounding decided, in order
+     * @param proved whether the verdict overrules a refusal. That may have been for any path, so none can be left out.
+     */
+    record Path(AccuracyVerdict verdict, List<Fork> forks, boolean reordered, boolean proved) {}
 
     interface Check {
         /** A failure of the script is a verdict, unless no arm is given. */
@@ -49,7 +52,13 @@ final class BothArms {
         }
         List<Double> errors = new ArrayList<>(vouched.estimatedErrors());
         branchOff(Map.of(), own.forks);
-        for (int paths = 0; !open.isEmpty() && paths < Math.max(MOST_PATHS, own.forks.size()); paths++) {
+        boolean proved = own.proved;
+        for (int left = Math.max(MOST_PATHS, own.forks.size()); !open.isEmpty(); left--) {
+            if (proved && open.size() > left) {
+                return refusal(own, "more branches than can be followed");
+            } else if (left == 0) {
+                break;
+            }
             Map<Fork.Visit, Boolean> arms = open.poll();
             Path other = check.along(arms);
             if (other.verdict instanceof AccuracyVerdict.Replan) {
@@ -58,6 +67,7 @@ final class BothArms {
                     && agree(vouched.result(), theirs, errors))) {
                 return refusal(own, "a branch, and its arms do not give the same outputs");
             }
+            proved |= other.proved;
             branchOff(arms, other.forks);
         }
         return new AccuracyVerdict.Vouched(vouched.result(), errors);

@@ -110,10 +110,10 @@ final class RangeVerification {
         AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
                 ? refutation(tolerance).orElse(verdict)
                 : verdict;
-        reviewed =
-                reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance).orElse(reviewed) : reviewed;
+        Optional<AccuracyVerdict> proof =
+                reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance) : Optional.empty();
         MemoryAccount.current().hold(this, 0);
-        return new BothArms.Path(reviewed, forks, own.reordered());
+        return new BothArms.Path(proof.orElse(reviewed), forks, own.reordered(), proof.isPresent());
     }
 
     /** A refusal or a fork stands unless a replay with narrower ranges gets to the end without one. */

@@ -67,6 +67,11 @@ public enum BinaryOp {
         return this == ADD || this == SUBTRACT;
     }
 
+    /** Whether an operand of zero can give an infinity, with that zero's sign. */
+    public boolean hasPole() {
+        return this == DIVIDE || this == POWER;
+    }
+
     public boolean equates() {
         return this == EQUAL || this == NOT_EQUAL;
     }

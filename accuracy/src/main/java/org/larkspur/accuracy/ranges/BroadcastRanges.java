@@ -34,6 +34,8 @@ final class BroadcastRanges {
     private final Map<Double, SingleCell> singleCells = new HashMap<>();
 
     private long unnamed;
+    private boolean forgot;
+    private boolean guessed;
 
     /** It has no name if two values of its row had these bits. */
     private record SingleCell(List<Double> ends, double name) {}
@@ -58,6 +60,7 @@ final class BroadcastRanges {
         endsOf.put(value.value().values(), ranged(ends, names));
         if (singleCells.size() > MOST_SINGLE_CELLS) {
             singleCells.clear();
+            forgot = true;
         }
         Map<Double, Double> unique = new HashMap<>();
         for (int cell = 0; value.rows() == 1 && value.cols() > 1 && cell < value.size(); cell++) {
@@ -76,6 +79,11 @@ final class BroadcastRanges {
                                 name));
             }
         }
+    }
+
+    /** Whether some check has ranges that were found by a cell's value, and so may be another cell's. */
+    boolean hasGuessed() {
+        return guessed;
     }
 
     private static Step ranged(Matrix ends, double[] names) {
@@ -140,6 +148,7 @@ final class BroadcastRanges {
                 .mapToObj(value -> singleCells.getOrDefault(value, EXACT_CELL))
                 .toList();
         int rows = known.stream().mapToInt(cell -> cell.ends.size()).max().orElse(0);
+        guessed |= rows > 0 || forgot;
         Cellwise.Cell end = (row, cell) ->
                 row < known.get(cell).ends.size() ? known.get(cell).ends.get(row) : values[cell];
         return rows == 0

@@ -2,10 +2,12 @@ package org.larkspur.accuracy.ranges;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
@@ -46,6 +48,11 @@ public final class ClaimedRanges implements RangeObserver {
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
     private final List<Double> errors = new ArrayList<>();
 
+    /** Of the names of each broadcast value's cells, by that of its contents. */
+    private final Map<Lineage, Lineage> names = new HashMap<>();
+
+    private boolean hasLookalikes;
+
     /** @param levels of the aggregates whose claims the sites have refused */
     public ClaimedRanges(AggregateHistory history, double tolerance, Map<Lineage, Integer> levels) {
         this.history = history;
@@ -81,8 +88,18 @@ public final class ClaimedRanges implements RangeObserver {
         return true;
     }
 
+    /**
+     * Recipes go by their values' bits: a second filter that equals the first is dropped, and so is a product with a row of
+     * ones. A rounded value that looks like another may therefore be in no check.
+     */
     @Override
     public void broadcasts(RangedMatrix value, Optional<Matrix> samples) {
+        Lineage own = Matrix.row(IntStream.range(0, value.size())
+                        .mapToDouble(value::name)
+                        .toArray())
+                .lineage();
+        hasLookalikes |= !own.equals(names.computeIfAbsent(value.value().lineage(), _ -> own))
+                || (!value.isExact() && Arrays.stream(value.value().values()).allMatch(cell -> cell == 1));
         broadcasts.add(value, samples);
     }
 
@@ -133,7 +150,10 @@ public final class ClaimedRanges implements RangeObserver {
         double radius = SolverRanges.norm(value.radii(value.full()).values());
         double error =
                 radius == 0 ? 0 : radius / SolverRanges.norm(value.value().values());
-        if (!(error <= tolerance) || !Arrays.stream(value.value().values()).allMatch(Double::isFinite)) {
+        if (hasLookalikes
+                || broadcasts.hasGuessed()
+                || !(error <= tolerance)
+                || !Arrays.stream(value.value().values()).allMatch(Double::isFinite)) {
             throw unproved();
         }
         errors.add(Math.max(error, Math.ulp(1.0)));

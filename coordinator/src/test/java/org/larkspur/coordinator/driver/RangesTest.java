@@ -80,6 +80,12 @@ class RangesTest {
         on(0).assertRight("[U, S, V] = svd(cbind(x, p, x + p)); B = sum(diag(S) > 1e-4 * max(S))");
     }
 
+    /** That of residuals, or of a column that was centred, is nothing but rounding. */
+    @Test
+    void aNormalDistributionMayHaveAMeanOfZero() throws InterruptedException {
+        on(0).assertRight("r = x - mean(x); B = pnorm(1.5, mean = mean(r), sd = sd(r)) + qnorm(0.99, mean(r), sd(r))");
+    }
+
     /** The residual is then only rounding, but it is not zero in all its cells at once. */
     @Test
     void conjugateGradientMayRunPastConvergence() throws InterruptedException {

@@ -110,6 +110,7 @@ public final class RangedRecipe {
     private Lineage keyOf(int at, boolean broadcastsRanges) {
         RangeCheck.Step step = check.steps().get(at);
         Lineage.Builder key = Lineage.of(sampled == null ? "ranged step" : "sampled step")
+                .add(check.scope() == RangeCheck.Scope.FULL ? 1 : 0)
                 .add(nodes.get(at).lineage())
                 .add(step.ends().lineage())
                 .add(step.names().lineage())
@@ -219,6 +220,9 @@ public final class RangedRecipe {
         RangedMatrix[] inputs =
                 step.inputs().stream().map(input -> values[input]).toArray(RangedMatrix[]::new);
         values[at] = apply(node, inputs, broadcasts[at], rows);
+        if (check.scope() == RangeCheck.Scope.FULL && meetsPole(at, values[at].value())) {
+            values[at] = RangedMatrix.anything(values[at].value());
+        }
         if (sampled != null && !values[at].isExact()) {
             relate(at, values, samples, rows);
         }
@@ -227,6 +231,14 @@ public final class RangedRecipe {
         if (step.extremes().rows() > 0 && leaves.contains(at)) {
             values[at] = atExtremes(values[at], leaf.apply(node), step.extremes());
         }
+    }
+
+    /** A zero that was computed from a rounded value may have either sign, and the infinity that it gives has that sign. */
+    private boolean meetsPole(int at, Matrix result) {
+        return nodes.get(at).op() instanceof RowOp.Binary(BinaryOp function)
+                && function.hasPole()
+                && rounded[check.steps().get(at).inputs().get(function == BinaryOp.DIVIDE ? 1 : 0)]
+                && Arrays.stream(result.values()).anyMatch(Double::isInfinite);
     }
 
     /** Narrows a step's ranges by its samples, which are null where a value is exact. One that is its own input stays so. */

@@ -1,18 +1,21 @@
 package org.larkspur.language.builtin;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleBiFunction;
 import org.apache.commons.statistics.distribution.ChiSquaredDistribution;
 import org.apache.commons.statistics.distribution.ContinuousDistribution;
 import org.apache.commons.statistics.distribution.ExponentialDistribution;
 import org.apache.commons.statistics.distribution.NormalDistribution;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.operator.Disturbance;
+import org.larkspur.language.operator.Elementwise;
 import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -53,13 +56,7 @@ final class Distributions {
     /** The one that {@code dist} names, if no other's parameters are given. */
     private static String family(Call call) {
         String family = call.text("dist");
-        List<String> own = switch (family) {
-            case "normal" -> List.of("mean", "sd");
-            case "t", "chisq" -> List.of("df");
-            case "f" -> List.of("df1", "df2");
-            case "exp" -> List.of("rate");
-            default -> throw Errors.script("dist is not a distribution", "Use normal, t, chisq, f or exp.");
-        };
+        List<String> own = parametersOf(family);
         for (String parameter : PARAMETERS) {
             if (call.has(parameter) && !own.contains(parameter)) {
                 throw Errors.script(
@@ -69,28 +66,59 @@ final class Distributions {
         return family;
     }
 
+    private static List<String> parametersOf(String family) {
+        return switch (family) {
+            case "normal" -> List.of("mean", "sd");
+            case "t", "chisq" -> List.of("df");
+            case "f" -> List.of("df1", "df2");
+            case "exp" -> List.of("rate");
+            default -> throw Errors.script("dist is not a distribution", "Use normal, t, chisq, f or exp.");
+        };
+    }
+
     private static Value probabilities(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
+        Central target = target(call);
         return eachCell(
                 call,
                 family,
+                meanOf(call, family)
+                        .map(mean -> apply(call, BinaryOp.SUBTRACT, target, mean))
+                        .orElse(target),
                 (tails, x) -> Double.isFinite(x) ? tails.probability(x, lower) : Math.clamp(lower ? x : -x, 0, 1));
     }
 
     private static Value quantiles(Call call, String family) {
         boolean lower = call.flag("lower.tail", true);
-        return eachCell(
+        Central centred = eachCell(
                 call,
                 family,
+                target(call),
                 (tails, p) -> p >= 0 && p <= 1 ? tails.quantile(Math.min(p, 1 - p), lower == (p <= 0.5)) : Double.NaN);
+        return meanOf(call, family)
+                .map(mean -> apply(call, BinaryOp.ADD, centred, mean))
+                .orElse(centred);
     }
 
-    private static Value eachCell(Call call, String family, ToDoubleBiFunction<Tails, Double> function) {
+    /** It is an operand like any other, and so keeps its ranges. That of a fit's residuals is nothing but rounding. */
+    private static Optional<Central> meanOf(Call call, String family) {
+        return family.equals("normal") && call.has("mean") ? Optional.of(call.scalar("mean")) : Optional.empty();
+    }
+
+    private static Central apply(Call call, BinaryOp function, Central left, Central right) {
+        return Elementwise.central(call.graph(), function, left, right);
+    }
+
+    private static Central target(Call call) {
         if (call.value("target") instanceof Rows) {
             throw Errors.unsupported(call.name() + " of a value at the sites", "Use sigmoid as the link.");
         }
+        return call.central("target");
+    }
+
+    private static Central eachCell(
+            Call call, String family, Central target, ToDoubleBiFunction<Tails, Double> function) {
         Graph graph = call.graph();
-        Central target = call.central("target");
         Tails distribution = distribution(call, family);
         Supplier<Matrix> recipe = () -> {
             graph.meter().work((double) WORK_OF_A_CELL * target.size());
@@ -108,15 +136,22 @@ final class Distributions {
             }
         };
         Central.Type type = target.isScalar() ? Central.Type.DOUBLE : Central.Type.MATRIX;
+        List<Object> operator = List.of(
+                call.name(),
+                family,
+                call.flag("lower.tail", true),
+                parametersOf(family).stream()
+                        .filter(name -> !name.equals("mean"))
+                        .map(name -> call.number(name, 0))
+                        .toList());
         return graph.compute(
-                call.name(), type, target.rows(), target.cols(), RangeRules.distribution(call.name(), recipe), target);
+                call.name(), type, target.rows(), target.cols(), RangeRules.distribution(operator, recipe), target);
     }
 
     private static Tails distribution(Call call, String family) {
         Graph graph = call.graph();
         return switch (family) {
-            case "normal" ->
-                new Standard(NormalDistribution.of(call.number("mean", 0), positive(call, "sd", 1)), graph.rounding());
+            case "normal" -> new Standard(NormalDistribution.of(0, positive(call, "sd", 1)), graph.rounding());
             case "t" -> new VarianceRatio(1, degrees(call, "df"), graph.meter()).signedRoot();
             case "chisq" -> new Standard(ChiSquaredDistribution.of(degrees(call, "df")), graph.rounding());
             case "f" -> new VarianceRatio(degrees(call, "df1"), degrees(call, "df2"), graph.meter());

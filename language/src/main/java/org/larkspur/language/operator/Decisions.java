@@ -1,5 +1,6 @@
 package org.larkspur.language.operator;
 
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -26,8 +27,13 @@ public final class Decisions {
             return both;
         }
         Lazy<Matrix> decided = Central.truth(function == BinaryOp.OR).cells();
-        Supplier<Lazy<Matrix>> instead = () ->
-                Stream.of(left, right).anyMatch(side -> Elementwise.decides(function, side)) ? decided : both.cells();
+        List<Runnable> guards = List.of(guardOf(graph, left), guardOf(graph, right));
+        Supplier<Lazy<Matrix>> instead = () -> {
+            guards.forEach(Runnable::run);
+            return Stream.of(left, right).anyMatch(side -> Elementwise.decides(function, side))
+                    ? decided
+                    : both.cells();
+        };
         return new Central(
                 both.type(), 1, 1, graph.orElse(both.cells(), instead, left.cells(), right.cells(), decided));
     }
@@ -48,11 +54,17 @@ public final class Decisions {
     }
 
     private static <T> Lazy<T> pick(Graph graph, Central test, Lazy<T> cellwise, Lazy<T> yes, Lazy<T> no) {
+        Runnable guard = guardOf(graph, test);
         Supplier<Lazy<T>> instead = () -> {
             test.cells().throwIfFailed();
+            guard.run();
             // A rehearsal never learns the test, and goes on with a side that it can.
             return (test.isKnown() ? test.number() != 0 : yes.isKnown()) ? yes : no;
         };
         return graph.orElse(cellwise, instead, test.cells(), yes, no);
+    }
+
+    private static Runnable guardOf(Graph graph, Central test) {
+        return graph.ranges().map(ranges -> ranges.guardOf(test)).orElse(() -> {});
     }
 }

@@ -170,8 +170,9 @@ public final class RangeRules {
         });
     }
 
-    public static Supplier<Matrix> distribution(String name, Supplier<Matrix> recipe) {
-        return ruled(name, recipe, step -> widened(RangeRule.MONOTONE.of(step), DISTRIBUTION, Range::isNoise));
+    /** @param operator the function with all its parameters */
+    public static Supplier<Matrix> distribution(Object operator, Supplier<Matrix> recipe) {
+        return ruled(operator, recipe, step -> widened(RangeRule.MONOTONE.of(step), DISTRIBUTION, Range::isNoise));
     }
 
     /** Down each column. Every engine goes in the same order. */

@@ -36,6 +36,7 @@ public final class RangeTracker {
     private long loops;
     private long turn;
     private long seeds;
+    private final SignedZeros zeros = new SignedZeros();
 
     /** What is kept with a node. */
     static final class Track {
@@ -118,6 +119,9 @@ public final class RangeTracker {
     void computed(Lazy<?> node) {
         Track track = inherited(node);
         RangedMatrix[] inputs = inputsOf(node);
+        if (observer.proves() && zeros.mayBeToldApartBy(node, inputs)) {
+            throw undecided("the sign of a zero");
+        }
         if (node.kind == Lazy.Kind.DESCRIBED) {
             for (int i = 0; i < inputs.length; i++) {
                 if (node.inputs[i].value instanceof Matrix sent) {
@@ -163,6 +167,10 @@ public final class RangeTracker {
         track.ranges = ranges;
         track.noteTurn();
         long origin = mix(ruled == null ? 0 : ruled.operator().toString().hashCode(), contentOf(result));
+        // Two steps may move other cells of the same inputs, and give the same bits here.
+        origin = ruled == null && ranges.names() != null
+                ? mix(origin, contentOf(ranges.shaped(ranges.names())))
+                : origin;
         for (int i = 0; i < inputs.length; i++) {
             if (inputs[i] == ranges) {
                 track.origin = originOf(node.inputs[i]);
@@ -309,6 +317,16 @@ public final class RangeTracker {
                 && !node.track.isCarriedTo(here)
                 && rangesOf(node, here).full().get(0).holds(0);
         return node.isKnown() && !isOpen.getAsBoolean() ? Optional.empty() : Optional.of(isOpen);
+    }
+
+    /** For a value that stands in for one that has failed. Running the result fails if rounding decides that it may. */
+    public Runnable guardOf(Central condition) {
+        Optional<BooleanSupplier> isOpen = leavesOpen(condition);
+        return () -> {
+            if (isOpen.isPresent() && isOpen.get().getAsBoolean()) {
+                throw undecided("whether a value that has failed is needed");
+            }
+        };
     }
 
     /** Hears of each node whose contents the script has waited for. */
