@@ -45,6 +45,7 @@ class FalseProofsTest {
                 "B = 1 + 1e12 * sum(abs(rev(v) - matrix(v, 2, 1)))",
                 "C = v; C[1, 1] = e; E = v; E[2, 1] = e; B = 1 + 1e12 * (sum(C) - sum(E))",
                 "B = 1 + 1e12 * sum(lower.tri(target = A, values = TRUE) - upper.tri(target = A, values = TRUE))",
+                "B = 1 + 1e12 * (median(v) - quantile(v, 0.5))",
                 "B = 1 + 1e12 * (pnorm(d) - pnorm(d, lower.tail = FALSE))",
                 "B = 1 + 1e12 * (pnorm(d) - pnorm(d, sd = 0.01))"
             })

@@ -129,6 +129,13 @@ final class Ordering {
         };
         Central.Type type = shares.isScalar() ? Central.Type.DOUBLE : Central.Type.MATRIX;
         return call.graph()
-                .compute(call.name(), type, shares.rows(), shares.cols(), RangeRules.quantiles(recipe), input, shares);
+                .compute(
+                        call.name(),
+                        type,
+                        shares.rows(),
+                        shares.cols(),
+                        RangeRules.quantiles(call.name(), recipe),
+                        input,
+                        shares);
     }
 }

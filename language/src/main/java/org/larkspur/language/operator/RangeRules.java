@@ -150,8 +150,8 @@ public final class RangeRules {
     }
 
     /** Of values and shares. A share that was rounded may pick another rank. */
-    public static Supplier<Matrix> quantiles(Supplier<Matrix> recipe) {
-        return ruled("quantile", recipe, step -> {
+    public static Supplier<Matrix> quantiles(String name, Supplier<Matrix> recipe) {
+        return ruled(name, recipe, step -> {
             RangedMatrix ranges =
                     widened(RangeRule.MONOTONE.of(step), 0, _ -> !step.input(1).isExact());
             if (ranges.isExact() || !step.input(1).isExact()) {
