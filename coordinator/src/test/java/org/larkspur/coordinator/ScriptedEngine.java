@@ -32,6 +32,7 @@ import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.federation.Resumption;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.recovery.RecoveryLog;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.cost.Estimate;
 
@@ -65,7 +66,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge")
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse")
                 .contains(submission.script())) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
@@ -93,6 +94,7 @@ public final class ScriptedEngine implements Engine {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
             case "gorge" -> throw new OutOfMemoryError("Java heap space");
+            case "relapse" -> relapse(attempt);
             case "hold", "persist" -> hold(attempt);
             default -> {}
         }
@@ -105,6 +107,14 @@ public final class ScriptedEngine implements Engine {
                         new JobResult.Output("drawn", drawn, AxisNames.NONE, 1e-13),
                         new JobResult.Output("out/last", Matrix.row(-0.0, 0.1), AxisNames.NONE, 0)),
                 List.of("done"));
+    }
+
+    /** Claims half of the heap, which one job may, and in its first attempt then finds its version gone. */
+    private static void relapse(AttemptId attempt) throws InterruptedException {
+        MemoryAccount.current().hold(attempt, Runtime.getRuntime().maxMemory() / 2 / Double.BYTES);
+        if (attempt.number() == 1) {
+            throw new PinnedVersionLost(new SiteId("lender-01"));
+        }
     }
 
     private void hold(AttemptId attempt) throws InterruptedException {

@@ -30,6 +30,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
@@ -155,6 +156,23 @@ class PassingFaultsTest {
 
         assertThat(world.ask(second, Questions.sums(carried.recalled(), carried)))
                 .containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void aJobsNewAttemptFreesWhatItsLastOneHeld() throws Exception {
+        RowExpr carried = Questions.X.select(0).times(Matrix.scalar(1));
+        AttemptId first = Questions.attempt("job");
+        world.ask(world.open("job", LOANS), Questions.sums(carried.kept(), carried));
+        world.ask(world.open("other", LOANS), Questions.sums(carried.kept(), carried));
+        world.kill(FIRST);
+        world.hub(SECOND).lead(2, List.of(first, Questions.attempt("other")));
+
+        world.finish(world.begin(
+                () -> world.hub(SECOND).open(new AttemptId(first.job(), 2), Questions.SUBMISSION, Set.of(LOANS))));
+
+        assertThat(world.lender1.evaluator.gauges().intermediates())
+                .as("only the other job's value")
+                .isOne();
     }
 
     @Test

@@ -89,11 +89,18 @@ final class JobMemory {
             }
         }
 
-        @Override
-        public void close() {
+        /** Gives back all that the job holds, and lets go of the parts themselves. */
+        void clear() {
+            parts.clear();
+            giveUp = () -> {};
             synchronized (JobMemory.this) {
                 add(this, -held);
             }
+        }
+
+        @Override
+        public void close() {
+            clear();
         }
     }
 

@@ -41,6 +41,7 @@ import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.MaterializationPolicy;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.WorkEncoder;
+import org.larkspur.testing.KnownIssue;
 
 /** The limits on trying again count only what the job itself may have caused. */
 class RetryLimitsTest {
@@ -116,6 +117,19 @@ class RetryLimitsTest {
 
     @Test
     void everyLeaderIsHeldAgainstAJobThatKillsItAsSoonAsAReplyComes() {
+        assertThat(afterKillingFiveLeaders().idleResumptions()).isEqualTo(5);
+    }
+
+    @Test
+    @KnownIssue("H1: a job that kills leaders without meeting an OutOfMemoryError gets over 20 tries")
+    void aJobThatKillsItsLeadersIsFailedAfterAFew() {
+        assertThat(afterKillingFiveLeaders().idleResumptions())
+                .as("leaders held against the job, which fails beyond the limit")
+                .isGreaterThan(JobLimits.STANDARD.attempts());
+    }
+
+    /** The log that the sixth finds. */
+    private RecoveryLog afterKillingFiveLeaders() {
         List<byte[]> pieces = new ArrayList<>();
         loseTheLeader(new RecoveryLog(), 20, pieces);
 
@@ -136,8 +150,7 @@ class RetryLimitsTest {
             };
             assertLosesTheLeader(log);
         }
-
-        assertThat(resumed(pieces).idleResumptions()).isEqualTo(5);
+        return resumed(pieces);
     }
 
     @Test

@@ -128,6 +128,18 @@ class JobLimitsTest {
     }
 
     @Test
+    void aNewAttemptIsNotChargedForWhatTheLastOneHeld() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+
+            JsonNode job = ada.awaitEnd(ada.submit("{'script': 'relapse'}"));
+
+            assertThat(job.get("state").asText()).as(job.toString()).isEqualTo("COMPLETED");
+            assertThat(job.get("attempt").asInt()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void aDocumentIsNotSpeltOutBeyondWhatCanBeStored() {
         List<String> terabyte = Collections.nCopies(1 << 20, "a".repeat(1 << 20));
 

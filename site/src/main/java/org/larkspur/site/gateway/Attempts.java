@@ -123,6 +123,10 @@ final class Attempts {
         if (!leads(term)) {
             return new Fenced<>();
         }
+        if (attempt.number() > 1) {
+            // The last attempt may have lost its leader, and this one must not wait for the room that it holds.
+            end(new AttemptId(attempt.job(), attempt.number() - 1));
+        }
         Lease lease = leases.get(attempt);
         if (lease == null && leases.size() >= MAX_ATTEMPTS) {
             return new Busy<>();
