@@ -55,6 +55,9 @@ class ApproveCommandTest {
                 "v = x; while (sum(v) < 9) { v = v * x + mean(v) }; r = sum(v)",
                 "r = 0; if (m > 0) { r = sum(x) } else { r = sum(x > m) }",
                 "r = 0; i = 1; while (i < m) { r = sum(x > i); i = i + 1 }",
+                "v = x; while (mean(v) > 500) { v = v - 100 }; r = sum(x * (v > 0))",
+                "v = x; while (mean(v) > 500) { v = max(0.9 * v - 100, 0) }; r = sum(v)",
+                "v = x; i = 1; while (i < m) { v = v * x; i = i + 1 }; r = sum(v)",
                 "w = matrix(0, 2, 1); A = cbind(x, x ^ 2); for (i in 1:5) { w = w - t(A) %*% sigmoid(A %*% w) }; r = sum(w)"
             })
     void aValueThatAMemberCanMoveMayNotSingleOutRows(String body) throws IOException {
@@ -69,6 +72,8 @@ class ApproveCommandTest {
                 "r = mean(((x - m) / sd(x)) ^ 4)",
                 "r = sum((ifelse(is.nan(x), 0, x) - m) ^ 2)",
                 "r = 0; if (m > 0) { r = sum(log(x)) }",
+                "v = x; for (i in 1:12) { v = max(0.9 * v - 100, 0) }; r = sum(v)",
+                "v = x; while (mean(v) > 500) { v = v - 100 }; r = sum(v * x)",
                 "w = matrix(0, 2, 1); A = cbind(x, x ^ 2); while (sum(w) < 9) { w = w - t(A) %*% (A %*% w - x) }; r = sum(w)"
             })
     void aValueThatOnlyShiftsOrScalesIsNoHazard(String body) throws IOException {

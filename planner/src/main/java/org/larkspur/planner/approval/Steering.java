@@ -1,13 +1,16 @@
 package org.larkspur.planner.approval;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -63,6 +66,8 @@ final class Steering {
     }
 
     SortedSet<Approver.Hazard> hazards() {
+        // How often a loop turns is as open as any value, although no step spells it.
+        recurring().forEach(value -> values.put(value, new Dependence(true, 0)));
         // A loop is a cycle of steps. Degrees only rise, and stop just past the limit.
         for (boolean changed = true; changed; ) {
             changed = false;
@@ -82,6 +87,20 @@ final class Steering {
             }
         });
         return hazards;
+    }
+
+    /** The values that a cycle of steps can make in endless ways, and those that are made from them. */
+    private Set<Integer> recurring() {
+        List<Approval.Step> left = new ArrayList<>(steps.keySet());
+        Set<Integer> unsettled;
+        do {
+            unsettled = left.stream().map(Approval.Step::value).collect(Collectors.toSet());
+        } while (dropSettled(left, unsettled));
+        return unsettled;
+    }
+
+    private static boolean dropSettled(List<Approval.Step> left, Set<Integer> unsettled) {
+        return left.removeIf(step -> step.inputs().stream().noneMatch(unsettled::contains));
     }
 
     private Dependence of(int value) {
