@@ -33,6 +33,7 @@ class MagnitudeBoundTest {
                     assertThat(terms[rows - 1] + terms[rows - 2])
                             .isLessThan(0.9 * Arrays.stream(terms).sum());
                 }
+                assertHasRest(opposed(one, other, RULES.leadingRows()));
             }
         }
         assertThat(certified).isBetween(500, 2500);
@@ -59,6 +60,8 @@ class MagnitudeBoundTest {
                 assertThat(terms[shared - 1] + terms[shared - 2])
                         .isLessThan(0.9 * Arrays.stream(terms).sum());
             }
+            int leading = RULES.leadingRows();
+            assertHasRest(opposed(worst(one, shared, leading), worst(other, shared, leading), leading));
         }
         assertThat(vouched).isGreaterThan(200);
     }
@@ -109,6 +112,13 @@ class MagnitudeBoundTest {
                 .contains(Refusal.OUT_OF_RANGE);
         assertThat(surveyOf(column(500, row -> 1e200 * row)).refusal(RULES)).contains(Refusal.OUT_OF_RANGE);
         assertThat(surveyOf(indicator(500, 0)).refusal(RULES)).isEmpty();
+    }
+
+    private static void assertHasRest(double[] ascending) {
+        int others = ascending.length - RULES.leadingRows();
+        double leading = Arrays.stream(ascending).skip(others).sum();
+        double rest = Arrays.stream(ascending).limit(others).sum();
+        assertThat(RULES.concentrated(leading, rest, nonZero(ascending).length)).isFalse();
     }
 
     private static boolean certifies(double[] outlined, double[] own) {

@@ -51,6 +51,35 @@ class GateAgreementTest {
         assertThat(outcomes.values()).allMatch(count -> count >= 30, "every outcome is well tried: " + outcomes);
     }
 
+    @Test
+    void agreesWhereTheRestIsBarelyEnough(@TempDir Path spill) {
+        for (int seed = 0; seed < TABLES / 2; seed++) {
+            Random random = new Random(seed);
+            try (Lender lender = new Lender(Map.of(LOANS, dustyTable(random)), spill)) {
+                for (int question = 0; question < QUESTIONS; question++) {
+                    compare(lender, random, "seed " + seed + ", question " + question);
+                }
+            }
+        }
+        assertThat(outcomes.get("cleared")).isGreaterThan(30);
+        assertThat(outcomes.get("DOMINATED_CELL")).isGreaterThan(30);
+    }
+
+    /** Columns of a few large rows, and of dust that adds up to about the least that the rest may be. */
+    private static Matrix dustyTable(Random random) {
+        int rows = 120 + random.nextInt(random.nextBoolean() ? 200 : 3500);
+        double[][] columns = new double[COLS][];
+        for (int col = 0; col < COLS; col++) {
+            int large = col <= TAME ? 0 : 10 + random.nextInt(45);
+            double dust = large == 0 ? 1 : large * 0x1p-9 / rows * Math.exp(random.nextDouble(-2, 3));
+            columns[col] = random.doubles(rows, 0, dust).toArray();
+            for (int row : random.ints(large, 0, rows).toArray()) {
+                columns[col][row] = random.nextDouble(0.5, 1.5);
+            }
+        }
+        return table(rows, COLS, (row, col) -> columns[col][row]);
+    }
+
     private void compare(Lender lender, Random random, String name) {
         RowExpr loans = lender.read(LOANS);
         RowExpr filter = zip(loans.select(0), BinaryOp.LESS, random.nextBoolean() ? 0.5 : 2);
