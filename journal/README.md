@@ -425,3 +425,5 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0970](0970-a-new-attempt-starts-with-an-empty-account.md) | A new attempt starts with an empty account |
 | [0971](0971-a-new-attempt-ends-the-last.md) | A new attempt ends the last one at a site |
 | [0972](0972-tries-of-a-job-that-kills-leaders.md) | The tries of a job that kills leaders |
+| [0980](0980-a-loop-that-a-member-keeps-turning.md) | A loop that a member keeps turning |
+| [0981](0981-what-the-rule-on-negligible-rows-refuses.md) | What the rule on negligible rows refuses |
