@@ -403,6 +403,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0860](0860-ranges-after-a-solver.md) | Ranges after a solver were too wide (R7) |
 | [0861](0861-ranges-in-loops-and-whole-sums.md) | Jumps that passed the ranges by way of a loop or a whole sum (R7) |
 | [0862](0862-what-the-check-can-still-miss.md) | What the accuracy check can still miss, and why (R7) |
+| [0863](0863-ranges-beside-a-lone-run.md) | An aggregate's range was too narrow beside a lone perturbed run (R7) |
 | [0870](0870-chaos-in-one-cell.md) | Chaos in one cell, and without a sum (R8) |
 | [0871](0871-a-pending-height-of-one.md) | A pending height of one (W10) |
 | [0872](0872-the-run-with-zeros-starts-early.md) | The run with zeros starts early |
