@@ -120,7 +120,7 @@ final class PeerRpc implements RaftServerRpc {
             case REPORT ->
                 reportFor(new String(request, StandardCharsets.UTF_8)).encode();
             case PIECE -> Scrubber.readForPeer(machine, request);
-            case DIGEST -> StateComparison.answer(machine);
+            case DIGEST -> StateComparison.answer(machine, recoveryGuard);
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();

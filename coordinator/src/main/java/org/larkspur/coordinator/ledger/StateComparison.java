@@ -34,9 +34,13 @@ final class StateComparison {
         return outvoted;
     }
 
-    /** No bytes if this coordinator has no digest yet. */
-    static byte[] answer(LedgerMachine machine) {
-        return machine.digest().map(StateDigest::text).orElse("").getBytes(StandardCharsets.US_ASCII);
+    /** No bytes if this coordinator has no digest yet, or cannot yet vote: those that outvote a leader must elect the next. */
+    static byte[] answer(LedgerMachine machine, RecoveryGuard recoveryGuard) {
+        return machine.digest()
+                .filter(_ -> recoveryGuard.isOver())
+                .map(StateDigest::text)
+                .orElse("")
+                .getBytes(StandardCharsets.US_ASCII);
     }
 
     void compare() {

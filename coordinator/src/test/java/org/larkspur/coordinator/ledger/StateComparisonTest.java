@@ -49,6 +49,27 @@ class StateComparisonTest {
         }
     }
 
+    /** If it helped to outvote the leader, only one coordinator could vote, and nobody would ever lead again. */
+    @Test
+    void aCoordinatorThatIsStillCatchingUpGivesNoDigest() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node behind = cluster.others(cluster.leader()).getFirst();
+            await().atMost(Coordinators.PATIENCE).until(() -> digestGivenBy(behind).length > 0);
+            behind.stop();
+            try (HighWaterMark mark = new HighWaterMark(behind.markDir)) {
+                long term = mark.position().orElseThrow().raftTerm();
+                // Far beyond the log in any term, so that an election does not end the wait.
+                mark.moveTo(new Position(term, TermIndex.valueOf(term + 1000, 1000)));
+            }
+            behind.start();
+            await().atMost(Coordinators.PATIENCE)
+                    .until(() -> behind.ledger.replica().machine().digest().isPresent());
+
+            assertThat(behind.ledger.status().role()).isEqualTo(ReplicaStatus.Role.CATCHING_UP);
+            assertThat(digestGivenBy(behind)).isEmpty();
+        }
+    }
+
     @Test
     void digestsOfDifferentEntriesDoNotContradictEachOther() {
         StateDigest own = new StateDigest(TermIndex.valueOf(2, 1), List.of());
@@ -103,6 +124,12 @@ class StateComparisonTest {
             node.start();
         }
         return id;
+    }
+
+    private static byte[] digestGivenBy(Node node) throws IOException, InterruptedException {
+        PeerRpc rpc =
+                (PeerRpc) node.ledger.replica().machine().getServer().join().getServerRpc();
+        return rpc.respond(PeerCall.DIGEST, new byte[0]);
     }
 
     private static boolean hasResult(Node node, String id) {
