@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.larkspur.protocol.disk.FileStamp;
 import org.larkspur.protocol.disk.JsonFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +30,14 @@ public final class KeptSegments {
 
     private record Mark(long firstLine) {}
 
+    /** Where a segment ended while its copies had those stamps. */
+    private record Ending(List<Optional<FileStamp>> stamps, long end) {}
+
     private final List<LogFolder> copies;
     private final List<LogFolder> archives;
     private final Path mark;
-    /** For each segment that was seen to join another, that other. */
-    private final Map<Long, Long> joins = new ConcurrentHashMap<>();
+    /** Of the segments that were seen to join another. */
+    private final Map<Long, Ending> joins = new ConcurrentHashMap<>();
 
     public KeptSegments(Path folder, Path secondCopy, List<Path> archives, Path markFolder) {
         this.copies = List.of(new LogFolder(folder), new LogFolder(secondCopy));
@@ -51,6 +55,7 @@ public final class KeptSegments {
         if (present.isEmpty()) {
             return Optional.empty();
         }
+        joins.keySet().retainAll(present);
         long marked = readMark(present);
         // The audit already reports whatever is missing before a recorded loss.
         long next = Math.max(marked, RecordedLoss.seriesOf(present.last()));
@@ -61,7 +66,9 @@ public final class KeptSegments {
             if (end > next) {
                 allHaveLeft = false;
             } else {
-                end = endElsewhere(next);
+                // The archiver may have taken the segment since the mark was read.
+                long archivedTo = storedMark().orElse(0L);
+                end = archivedTo > next ? archivedTo : endElsewhere(next);
                 if (end <= next) {
                     return Optional.of(lossOf(next, present.higher(next) - 1));
                 }
@@ -147,15 +154,18 @@ public final class KeptSegments {
 
     /** The number after a segment's last line, in the copy that has more of it. */
     private long endInLog(long firstSeq, NavigableSet<Long> present) throws IOException {
-        long end = joins.getOrDefault(firstSeq, 0L);
-        if (!present.contains(end)) {
-            end = 0;
-            for (LogFolder copy : copies) {
-                end = Math.max(end, endOf(copy.file(firstSeq)));
-            }
-            if (end > firstSeq && present.contains(end)) {
-                joins.put(firstSeq, end);
-            }
+        List<Optional<FileStamp>> stamps =
+                copies.stream().map(copy -> FileStamp.of(copy.file(firstSeq))).toList();
+        Ending known = joins.get(firstSeq);
+        if (known != null && known.stamps().equals(stamps)) {
+            return known.end();
+        }
+        long end = 0;
+        for (LogFolder copy : copies) {
+            end = Math.max(end, endOf(copy.file(firstSeq)));
+        }
+        if (end > firstSeq && present.contains(end)) {
+            joins.put(firstSeq, new Ending(stamps, end));
         }
         return end;
     }

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +162,46 @@ class LogArchiverTest {
             log.check(kept());
             Logs.append(log, 1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 700})
+    void aSegmentThatIsCutShortInBothCopiesUnderARunningSiteIsMissed(int bytesLeft) throws IOException {
+        KeptSegments running = kept();
+        assertThat(running.loss()).isEmpty();
+
+        Files.write(new LogFolder(first).file(1), Arrays.copyOf(oldest, bytesLeft));
+        assertThat(running.loss()).isEmpty();
+        Files.write(new LogFolder(second).file(1), Arrays.copyOf(oldest, bytesLeft));
+        assertThat(running.loss()).isPresent();
+
+        Files.write(new LogFolder(first).file(1), oldest);
+        assertThat(running.loss()).isEmpty();
+    }
+
+    /** The check has listed the segments, and waits at a pipe for the mark as it was before the archiver's round. */
+    @Test
+    @Timeout(120)
+    void aCheckThatTheArchiverOvertakesNeedsNoArchiveAndLeavesTheMarkAhead() throws Exception {
+        assertThat(kept().loss()).isEmpty();
+        Path mark = marks.resolve("log-kept-from.json");
+        Path parked = Files.move(mark, marks.resolve("parked"));
+        byte[] before = Files.readAllBytes(parked);
+        assertThat(new ProcessBuilder("mkfifo", mark.toString()).start().waitFor())
+                .isZero();
+        FutureTask<Optional<LinesLostException>> check = new FutureTask<>(kept()::loss);
+        Thread.ofPlatform().daemon().start(check);
+
+        byte[] after;
+        try (OutputStream pipe = Files.newOutputStream(mark)) {
+            Files.move(parked, mark, StandardCopyOption.ATOMIC_MOVE);
+            assertThat(archive().failing()).isFalse();
+            after = Files.readAllBytes(mark);
+            pipe.write(before);
+        }
+
+        assertThat(check.get()).isEmpty();
+        assertThat(mark).hasBinaryContent(after);
     }
 
     @Test
