@@ -9,7 +9,8 @@
 coordinator starts without its operator. Otherwise it waits for `accept-loss`, as before. A salvage now links the packs instead of copying them, and drops all recovery logs,
 since any may lack a piece.
 
-The spare entries are not synced, so damage to the log within seconds of a power cut can still need the operator. A result whose own bytes are damaged after its snapshot
+The spare entries are not synced, so damage to the log within seconds of a power cut can still need the operator. So can the loss of an entry that a killed coordinator
+had stored and not yet applied, though nobody had been told of it. A result whose own bytes are damaged after its snapshot
 has no other copy, and answers 503. That is what three coordinators are for.
 
 **Tests.** In `LoneCoordinatorTest`: `noResultIsLostWithAnyOneEntryOrWithTheWholeLog` and the two after it. The test of a damaged entry that stops the start now damages both copies.
