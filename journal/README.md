@@ -423,6 +423,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0952](0952-extreme-constants-across-sites.md) | Extreme constants across sites (R9) |
 | [0953](0953-balanced-signs-hide-a-level.md) | Balanced signs hide a level (R10) |
 | [0954](0954-a-zeroth-power-is-whole.md) | A zeroth power is whole |
+| [0960](0960-only-a-voter-outvotes.md) | Only a coordinator that can vote helps to outvote another |
+| [0961](0961-the-check-of-old-segments-looks-again.md) | The check of old segments looks again |
 | [0970](0970-a-new-attempt-starts-with-an-empty-account.md) | A new attempt starts with an empty account |
 | [0971](0971-a-new-attempt-ends-the-last.md) | A new attempt ends the last one at a site |
 | [0972](0972-tries-of-a-job-that-kills-leaders.md) | The tries of a job that kills leaders |
