@@ -403,6 +403,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0860](0860-ranges-after-a-solver.md) | Ranges after a solver were too wide (R7) |
 | [0861](0861-ranges-in-loops-and-whole-sums.md) | Jumps that passed the ranges by way of a loop or a whole sum (R7) |
 | [0862](0862-what-the-check-can-still-miss.md) | What the accuracy check can still miss, and why (R7) |
+| [0863](0863-ranges-beside-a-lone-run.md) | An aggregate's range was too narrow beside a lone perturbed run (R7) |
 | [0870](0870-chaos-in-one-cell.md) | Chaos in one cell, and without a sum (R8) |
 | [0871](0871-a-pending-height-of-one.md) | A pending height of one (W10) |
 | [0872](0872-the-run-with-zeros-starts-early.md) | The run with zeros starts early |
@@ -422,3 +423,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0952](0952-extreme-constants-across-sites.md) | Extreme constants across sites (R9) |
 | [0953](0953-balanced-signs-hide-a-level.md) | Balanced signs hide a level (R10) |
 | [0954](0954-a-zeroth-power-is-whole.md) | A zeroth power is whole |
+| [0960](0960-only-a-voter-outvotes.md) | Only a coordinator that can vote helps to outvote another |
+| [0961](0961-the-check-of-old-segments-looks-again.md) | The check of old segments looks again |
+| [0970](0970-a-new-attempt-starts-with-an-empty-account.md) | A new attempt starts with an empty account |
+| [0971](0971-a-new-attempt-ends-the-last.md) | A new attempt ends the last one at a site |
+| [0972](0972-tries-of-a-job-that-kills-leaders.md) | The tries of a job that kills leaders |
+| [0980](0980-a-loop-that-a-member-keeps-turning.md) | A loop that a member keeps turning |
+| [0981](0981-what-the-rule-on-negligible-rows-refuses.md) | What the rule on negligible rows refuses |
