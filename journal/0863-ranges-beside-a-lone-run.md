@@ -13,3 +13,6 @@ On three its errors nearly cancelled.
 
 **What remains.** On one table `d` was read from X'X, and was exactly zero in both runs. `theRunsErrorsMayCancelExactly` is expected to fail. `Bilinear` could disturb such a zero by the size of its terms,
 but must then tell it from the true zeros between two levels of one column. That has not been tried.
+
+Of 4,500 short scripts on ties that were run afterwards, none was wrong, but three were returned although rounding decides them. One is `(-2) ^ (2 + d)` of this same `d`: it gave 6, as exact
+arithmetic does, where NumPy has NaN. They have not been traced.
