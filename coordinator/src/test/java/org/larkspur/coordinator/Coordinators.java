@@ -5,9 +5,7 @@ import static org.awaitility.Awaitility.await;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
@@ -22,9 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Catalog;
@@ -69,9 +65,7 @@ public final class Coordinators implements AutoCloseable {
             6,
             Optional.of(new Anchor(41, "ab".repeat(32))));
 
-    /** Each of the build's JVMs has a range of its own, so that none takes the port of a node that another has stopped. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + 2_000 * (Integer.getInteger("fork", 0) % 11) + new Random().nextInt(1_500));
+    private static final TestPorts PORTS = new TestPorts();
 
     public final ScriptedEngine engine = new ScriptedEngine();
     public final List<Node> nodes = new ArrayList<>();
@@ -162,14 +156,7 @@ public final class Coordinators implements AutoCloseable {
 
     /** Below the range that the kernel hands out, so that no outgoing connection takes it while its node is down. */
     public static InetSocketAddress freeAddress() {
-        while (true) {
-            try (ServerSocket probe =
-                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), probe.getLocalPort());
-            } catch (IOException _) {
-                // Taken, so on to the next.
-            }
-        }
+        return PORTS.next();
     }
 
     public final class Node implements Leadership {

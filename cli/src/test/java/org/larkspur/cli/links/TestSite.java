@@ -23,6 +23,7 @@ import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
@@ -54,6 +55,9 @@ final class TestSite implements AutoCloseable {
 
     /** From its next start. Otherwise a real read might seem to last while the test runs the clock. */
     boolean timesItsDisk;
+
+    /** Set it before the site starts. */
+    Optional<MaskedExchange> joins = Optional.empty();
 
     private final DatasetName dataset;
     private Gateway gateway;
@@ -93,7 +97,7 @@ final class TestSite implements AutoCloseable {
                 new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), spill, SpillDisk.of(spill, 1), disks),
                 HeldScan::new);
         PolicyFile policy = new PolicyFile(policyFile());
-        gateway = new Gateway(marks, store, policy, log, evaluator, Optional.empty(), scheduler);
+        gateway = new Gateway(marks, store, policy, log, evaluator, joins, scheduler);
         gateway.dial(dialer, coordinators);
     }
 
@@ -107,6 +111,10 @@ final class TestSite implements AutoCloseable {
 
     DataVersion publish(DatasetName name, int edition) throws IOException {
         return store.publish(Map.of(name, rows(edition)));
+    }
+
+    void publishWithTheKeysOf(TestSite other, DatasetName name) throws IOException {
+        store.publish(Map.of(name, other.rows(0)));
     }
 
     Optional<String> fault() {

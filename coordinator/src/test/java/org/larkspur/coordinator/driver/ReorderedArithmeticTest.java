@@ -98,6 +98,9 @@ class ReorderedArithmeticTest {
                 "var(rowSums(cbind(opened, z, -opened)))",
                 "cov((x * 1e12 + z) - x * 1e12, X[, 2])",
                 "sum(read('signs') * (cbind(opened, z) %*% matrix('1 0.3', 2, 1) - opened))",
+                "sum(read('signs') * (opened + z))",
+                "sum(read('signs') * (1.6e12 + z))",
+                "t(read('signs')) %*% (opened + z)",
                 "sum(cbind(opened, z, -opened))",
                 "sum(cbind(x * 1e12, z, -x * 1e12))",
                 "sum(cbind(opened + 0.1, z - 1.6e12))",
@@ -119,6 +122,7 @@ class ReorderedArithmeticTest {
                 "cov(x + 2020 + z, x)",
                 "cov(x + z - x, X[, 2])",
                 "sum(x * z * X[, 2])",
+                "sum(read('signs') * (z + x + 2020))",
                 "sum(x > 0 & z > 1.5) + sum((tanh(X %*% matrix(1, 8, 1)) < 2) - (z > 0))",
                 "prod(1 + x / 100)",
                 "prod(x > 0) + prod(sigmoid(x) / 9) + prod(sigmoid(x) * (x > 0)) + 1 / prod(3 + abs(x)) + 1"
@@ -149,6 +153,12 @@ class ReorderedArithmeticTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"sum((x + z) * 1e-200 * 1e-200 * 1e300)", "sum(z * 1e-210 * 1e-190 * 1e300 * x)"})
+    void extremeConstantsAreNotRegroupedAcrossSites(String value) {
+        scripts.assertFails(withPartner() + "B = " + value, ErrorCode.CROSS_SITE_ROWS);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1.6e12, 1", "1e9, 0.9999"})
     void aLargeColumnRoundsAScoreEvenIfItsCoefficientCancels(double level, double takenOff)
             throws InterruptedException {
@@ -156,6 +166,11 @@ class ReorderedArithmeticTest {
 
         assertRightOrRefused("W = read('W'); s = W %*% matrix(1, 3, 1) - W %*% matrix('" + takenOff
                 + " 0.3 0.2', 3, 1)\n" + "B = max(s) - min(s)");
+    }
+
+    @Test
+    void aZerothPowerHasNoRounding() throws InterruptedException {
+        scripts.assertRight("B = cov(X[, 1], (X[, 2] / 0.3) ^ 0)");
     }
 
     @Test
@@ -196,7 +211,6 @@ class ReorderedArithmeticTest {
     }
 
     @Test
-    @KnownIssue("R9: a fused score leaves out the rounding of a modest column that dwarfs the others")
     void aModestColumnRoundsAScoreOfTinyOnes() throws InterruptedException {
         assertRightOrRefused("""
                 W = cbind(1000 + X[, 1] / 1e6, X[, 2:3] / 1e6)

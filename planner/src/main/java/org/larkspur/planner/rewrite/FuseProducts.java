@@ -42,8 +42,12 @@ public final class FuseProducts implements Rule {
     /** Standardized columns are within this, and amounts and time stamps are not. */
     private static final double LARGEST_MODEST_CELL = 0x1p10;
 
+    /** The coefficients decide to which of these a premise holds the cells. */
+    public static final List<Double> CELL_LIMITS = List.of(SafeRange.LARGEST, LARGEST_MODEST_CELL, 0.0);
+
     private final RowMemo<Rewritten> nodes = new RowMemo<>(this::rewrite, Rewritten::cells);
     private final Rounding rounding;
+    private double understatement = 1;
 
     public FuseProducts(Rounding rounding) {
         this.rounding = rounding;
@@ -52,6 +56,11 @@ public final class FuseProducts implements Rule {
     @Override
     public RowExpr apply(RowExpr expr) {
         return nodes.of(expr).sum.expr;
+    }
+
+    /** At most how many times larger a term of the script's products has been than the fused term, and so its rounding. */
+    public double understatement() {
+        return understatement;
     }
 
     /** What must hold of the rows for {@link #apply} to leave the fragment's value as it is. */
@@ -90,6 +99,7 @@ public final class FuseProducts implements Rule {
         inputs.forEach(input -> regrouped.addAll(input.regrouped));
         if (sum.fused) {
             regrouped.add(new Bound(sum.product.view, sum.product.largestHarmlessCell()));
+            understatement = Math.max(understatement, sum.product.shrinkage());
         }
         return new Rewritten(sum, regrouped, sum.fused || (inheritsDoubt && ZeroSigns.passThrough(node)));
     }
@@ -133,6 +143,16 @@ public final class FuseProducts implements Rule {
                 largest = Math.abs(cells[i]) < LEAST_SHARE_OF_PEAK * cellPeaks[i] ? LARGEST_MODEST_CELL : largest;
             }
             return largest;
+        }
+
+        /** A coefficient of which next to nothing is left does not count, since its premise ends the fusing. */
+        double shrinkage() {
+            double[] cells = factor.values();
+            return IntStream.range(0, cells.length)
+                    .filter(i -> cells[i] != 0 && !SafeRange.cancels(cells[i], cellPeaks[i]))
+                    .mapToDouble(i -> cellPeaks[i] / Math.abs(cells[i]))
+                    .max()
+                    .orElse(1);
         }
 
         boolean isRemnant() {
