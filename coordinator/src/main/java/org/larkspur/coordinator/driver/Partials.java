@@ -15,7 +15,9 @@ import org.larkspur.algebra.id.SiteId;
 record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
     /** A site that refuses fails the aggregate: leaving it out would give a wrong answer. */
     Optional<LarkspurException> refusal() {
-        for (int i = 0; i < answers.size(); i++) {
+        // A job goes on without a check of ranges that a site would not make, but not past one that another has failed.
+        int first = Math.max(0, answers.indexOf(Refusal.ROUNDING_DECIDES));
+        for (int i = first; i < answers.size(); i++) {
             if (answers.get(i) instanceof Refusal refusal) {
                 return Optional.of(refusal.by(sites.get(i)));
             }

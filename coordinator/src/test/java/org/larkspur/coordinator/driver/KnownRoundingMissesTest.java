@@ -68,6 +68,18 @@ class KnownRoundingMissesTest {
     }
 
     @Test
+    @KnownIssue("R7: only 31 paths are followed through the branches that rounding decides")
+    void aResultThatNeedsManyOtherArmsIsRefused() {
+        assertRefused("k = 0; for (i in 1:12) if (d == tie) k = k + 1; B = 1 + (k == 12)");
+    }
+
+    @Test
+    @KnownIssue("R7: a range does not tell 0 from -0")
+    void theSignOfAZeroThatAllTheRunsAgreeOnIsRefused() {
+        assertRefused("B = 2 + atan(1 / (0 * (d - tie)))");
+    }
+
+    @Test
     @KnownIssue("R7: an error is relative to the whole output")
     void aSmallCellThatIsOnlyRoundingIsRefused() {
         assertRefused("B = rbind(as.matrix(1), as.matrix(d))");
