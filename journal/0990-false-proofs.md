@@ -21,3 +21,5 @@ Where the perturbed runs agree, nothing is overruled, and two of these can still
 
 - **Many other arms at once.** The paths double with each branch. Refusing whenever some are left out would refuse a loop that clamps each cell of a correlation matrix.
 - **The sign of a zero.** Ranges that told it would leave every masked cell of a value near zero undecided. Not tried.
+
+Following paths is slow. Six columns that were each centred and scaled again under `if (mean(z) != 0)` and `if (sd(z) != 1)` took 388 round trips, and 17 before there were ranges.
