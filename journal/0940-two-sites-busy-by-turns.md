@@ -9,7 +9,7 @@ lender away once, and that product was then tried again and again at idle sites.
 while the first site now took it. So they went on by turns.
 
 **Fix.** The coordinator calls such a try off at both sites before it waits. The attempt stays open, so the gate's verdict and a place in a site's queue are kept.
-A full site is still asked again, every 4 s at the longest. It has no queue for this memory, so a wide product can be overtaken by narrower ones for as long as they keep coming.
+A full site is still asked again, every 4 s at the longest. It has no queue for this memory, so a wide product can be overtaken by narrower ones for as long as they keep coming, until [1010](1010-later-builds-give-way.md).
 
 **Test.** `MaskedTriesTest.twoSitesWithRoomForOneProductAreNotBusyByTurns`.
 

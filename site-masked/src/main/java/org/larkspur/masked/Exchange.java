@@ -46,6 +46,7 @@ final class Exchange {
     private final Snapshot snapshot;
     private final MaskedProductShape shape;
     private final Rules ownRules;
+    private final StallDetector stalls;
     private volatile Optional<PeerConnection> line = Optional.empty();
 
     Exchange(ExchangeContext here, ProductAssignment assignment, Snapshot snapshot) {
@@ -54,6 +55,7 @@ final class Exchange {
         this.snapshot = snapshot;
         this.shape = assignment.shape();
         this.ownRules = assignment.rules();
+        this.stalls = new StallDetector(here.clock());
     }
 
     /**
@@ -74,10 +76,16 @@ final class Exchange {
         return line.filter(PeerConnection::hasSpoken).map(PeerConnection::silence);
     }
 
-    /** Whether the link has failed, or the policy no longer allows the product. */
+    /** Whether the link has failed, this site is stuck, or the policy no longer allows the product. */
     boolean mustEnd() {
         return line.filter(PeerConnection::isDead).isPresent()
+                || isStuck()
                 || assignment.objectionUnder(here.site().policy().current()).isPresent();
+    }
+
+    private boolean isStuck() {
+        long scanned = here.site().evaluator().gauges().scannedBytes();
+        return line.filter(open -> stalls.isStuck(open, scanned)).isPresent();
     }
 
     void disconnect() {

@@ -1,5 +1,6 @@
 package org.larkspur.masked;
 
+import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.site.gateway.MaskedExchange;
 
@@ -9,4 +10,5 @@ record ExchangeContext(
         PeerConnector connector,
         CpuThrottle throttle,
         DealerOrders tickets,
-        ServedRanges served) {}
+        ServedRanges served,
+        AwakeClock clock) {}

@@ -68,7 +68,8 @@ public final class MaskedJoins implements MaskedExchange {
         CpuThrottle throttle =
                 new CpuThrottle(site.cores(), () -> site.evaluator().gauges().consumers() > 0);
         AwakeClock clock = new AwakeClock(scheduler);
-        this.here = new ExchangeContext(site, new PeerConnector(site, clock), throttle, new DealerOrders(), served);
+        this.here =
+                new ExchangeContext(site, new PeerConnector(site, clock), throttle, new DealerOrders(), served, clock);
         this.buffers = site.evaluator().workMemory().maskedProducts;
         this.ticking = scheduler.every(AwakeClock.TICK, clock::tick);
     }

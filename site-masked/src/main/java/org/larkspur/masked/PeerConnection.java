@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.larkspur.algebra.id.SiteId;
@@ -40,6 +41,8 @@ final class PeerConnection implements AutoCloseable {
     private final PeerInput input;
     private final DataInputStream in;
     private final SiteId peer;
+    private final AtomicLong transfersBegun = new AtomicLong();
+    private final AtomicLong transfersEnded = new AtomicLong();
     private volatile long keptAliveAt;
 
     /** @throws IOException unless the other end proves to be a site of the consortium */
@@ -83,18 +86,29 @@ final class PeerConnection implements AutoCloseable {
         input.readAhead();
     }
 
-    synchronized void write(Logged logged) throws IOException {
+    void write(Logged logged) throws IOException {
+        int transfers = logged.message().length == 0 ? 0 : 1;
+        transfersBegun.addAndGet(transfers);
+        writeWhole(logged);
+        transfersEnded.addAndGet(transfers);
+    }
+
+    private synchronized void writeWhole(Logged logged) throws IOException {
         out.writeInt(logged.message().length);
         out.write(logged.message());
         out.flush();
     }
 
     void read(byte[] into, int length) throws IOException {
+        transfersBegun.incrementAndGet();
         in.readFully(into, 0, length);
+        transfersEnded.incrementAndGet();
     }
 
     <M extends Message> M readFrame(M prototype) throws IOException {
-        int length = in.readInt();
+        byte[] header = new byte[Integer.BYTES];
+        read(header, header.length);
+        int length = ByteBuffer.wrap(header).getInt();
         if (length < 0 || length > MOST_FRAME_BYTES) {
             throw new IOException("a frame of an impossible length");
         }
@@ -110,6 +124,15 @@ final class PeerConnection implements AutoCloseable {
         }
         keptAliveAt = clock.nanos();
         return true;
+    }
+
+    /** The reads and writes that are done, apart from keep-alives. */
+    long transfers() {
+        return transfersEnded.get();
+    }
+
+    boolean waitsForPeer() {
+        return transfersEnded.get() < transfersBegun.get();
     }
 
     boolean hasSpoken() {

@@ -13,12 +13,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.Cohort;
@@ -123,6 +127,15 @@ final class Party implements AutoCloseable {
                         .evaluate(stamp.attempt(), ADA, store.current(), 50, work)
                         .thenCombine(busyUntil, (verdicts, _) -> verdicts.getFirst()),
                 wanted);
+    }
+
+    void scanForAnotherJob(int number) {
+        RowExpr shifted =
+                side.left().zip(BinaryOp.ADD, RowExpr.constant(number + 1)).map(UnaryOp.LOG);
+        Work work = new Work(List.of(new Fragment.Sums(Cohort.allOf(DATA), shifted)), Set.of());
+        evaluator
+                .evaluate(new AttemptId(new JobId("other-" + number), 1), ADA, store.current(), 50, work)
+                .join();
     }
 
     Path logFolder() {

@@ -117,7 +117,6 @@ class SlowExchangeTest {
 
     /** A plain time limit will not do, since a pass over a large table at a busy site may take longer than this. */
     @Test
-    @KnownIssue("H15: nothing tells a peer that is stuck, but sends keep-alives, from one that is at work")
     void aPeerThatSendsOnlyKeepAlivesIsGivenUp() throws Exception {
         Shares shares = agreed();
 
@@ -134,6 +133,40 @@ class SlowExchangeTest {
         assertThat(shares.partners)
                 .as("after half an hour in which the lender read no row")
                 .isDone();
+    }
+
+    @Test
+    void aSiteThatScansMayBeBusyForTwentyMinutes() throws Exception {
+        Shares shares = agreed();
+
+        scanAtTheLenderForTwentyMinutes(shares);
+        pass.complete(null);
+
+        assertThat(failureOf(shares.lenders)).isNull();
+        assertThat(failureOf(shares.partners)).isNull();
+    }
+
+    @Test
+    @KnownIssue("H15: a site that scans for other jobs does not notice that it is stuck in a product")
+    void aStuckSiteGivesUpThoughItScansForOthers() throws Exception {
+        Shares shares = agreed();
+
+        scanAtTheLenderForTwentyMinutes(shares);
+
+        assertThat(shares.partners).isDone();
+    }
+
+    private void scanAtTheLenderForTwentyMinutes(Shares shares) throws Exception {
+        for (int round = 0; round < 48 && !shares.partners.isDone(); round++) {
+            long byLender = keepAlivesOf(lender);
+            long byPartner = keepAlivesOf(partner);
+            lender.scanForAnotherJob(round);
+            time.advance(Duration.ofSeconds(25));
+            while ((keepAlivesOf(lender) == byLender || keepAlivesOf(partner) == byPartner)
+                    && !shares.partners.isDone()) {
+                Thread.sleep(10);
+            }
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -16,11 +17,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.Cohort;
@@ -34,7 +37,6 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.gateway.PeerLost;
-import org.larkspur.testing.KnownIssue;
 
 /** How a coordinator tries a masked product again. The gateways are real, and the exchange between the sites is not. */
 @Timeout(120)
@@ -80,7 +82,6 @@ class MaskedTriesTest {
     }
 
     @Test
-    @KnownIssue("H13: a new leader starts a pair's two minutes again")
     void anOutageBetweenTwoSitesIsTimedAcrossLeaders() throws Exception {
         linkIsDown = true;
         var _ = askForTheProduct(world.hub());
@@ -94,14 +95,54 @@ class MaskedTriesTest {
         assertThat(resumed).as("140 s into the outage").isDone();
     }
 
+    @Test
+    void aNewLeaderDoesNotGiveAPairUpEarly() throws Exception {
+        linkIsDown = true;
+        var _ = askForTheProduct(world.hub());
+        pass(60);
+
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2);
+        Future<List<Answer>> resumed = askForTheProduct(world.hub(Simulation.SECOND));
+        pass(40);
+        linkIsDown = false;
+        while (!resumed.isDone()) {
+            tick();
+        }
+
+        assertThat(world.finish(resumed)).contains(MET);
+    }
+
+    @Test
+    void laterProductsDoNotTakeTheMemoryThatAWideOneWaitsFor() throws Exception {
+        partner.fullForTheFirstBuild = true;
+        Future<List<Answer>> wide = askForTheProduct(world.hub());
+        while (partner.tries < 8) {
+            tick();
+        }
+
+        Future<List<Answer>> narrow = askForTheProduct(
+                world.hub(), "later", RowExpr.source(CARDS, TestSite.COLS).map(UnaryOp.ABS));
+        pass(30);
+        assertThat(partner.builds).as("the builds that have asked for memory").hasSize(1);
+
+        partner.fullForTheFirstBuild = false;
+        while (!wide.isDone() || !narrow.isDone()) {
+            tick();
+        }
+        assertThat(world.finish(wide)).contains(MET);
+        assertThat(world.finish(narrow)).contains(MET);
+    }
+
     private Future<List<Answer>> askForTheProduct(Hub hub) throws Exception {
+        return askForTheProduct(hub, "job", RowExpr.source(CARDS, TestSite.COLS));
+    }
+
+    private Future<List<Answer>> askForTheProduct(Hub hub, String name, RowExpr lenders) throws Exception {
         Federation job = world.finish(
-                world.begin(() -> hub.open(Questions.attempt("job"), Questions.SUBMISSION, Set.of(CARDS, SCORES))));
-        Fragment product = new Fragment.Moments(
-                Cohort.allOf(CARDS),
-                RowExpr.source(CARDS, TestSite.COLS),
-                RowExpr.source(SCORES, TestSite.COLS),
-                RowExpr.ONE);
+                world.begin(() -> hub.open(Questions.attempt(name), Questions.SUBMISSION, Set.of(CARDS, SCORES))));
+        Fragment product =
+                new Fragment.Moments(Cohort.allOf(CARDS), lenders, RowExpr.source(SCORES, TestSite.COLS), RowExpr.ONE);
         return world.asking(job, new Work(List.of(product), Set.of()));
     }
 
@@ -129,6 +170,8 @@ class MaskedTriesTest {
     private final class RoomForOne implements MaskedExchange {
         private final boolean listens;
         volatile Optional<Try> held = Optional.empty();
+        final List<AttemptId> builds = new CopyOnWriteArrayList<>();
+        volatile boolean fullForTheFirstBuild;
         int fullFor;
         int tries;
 
@@ -151,9 +194,13 @@ class MaskedTriesTest {
         @Override
         public CompletableFuture<AdditiveShare> multiply(
                 Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
+            AttemptId build = purpose.stamp().attempt();
+            if (!builds.contains(build)) {
+                builds.add(build);
+            }
             if (linkIsDown) {
                 return CompletableFuture.failedFuture(new PeerLost(Optional.empty()));
-            } else if (++tries <= fullFor || held.isPresent()) {
+            } else if (++tries <= fullFor || held.isPresent() || (fullForTheFirstBuild && builds.indexOf(build) == 0)) {
                 return CompletableFuture.failedFuture(new CancellationException());
             }
             held = Optional.of(new Try(purpose.stamp(), wanted, new CompletableFuture<>()));

@@ -77,13 +77,19 @@ final class Inbound implements Link.Listener {
             case REFUSED -> new SiteReply.Refused(Refusal.valueOf(reply.getRefused()));
             case SHARE -> new SiteReply.Shared(new DataVersion(reply.getVersion()), reply.getShare());
             case PEER_LOST ->
-                new SiteReply.PeerLost(Optional.of(reply.getPeerLost())
-                        .filter(Wire.PeerLost::getHeard)
-                        .map(lost -> Duration.ofSeconds(Math.clamp(lost.getSilentSeconds(), 0, Integer.MAX_VALUE))));
+                new SiteReply.PeerLost(
+                        Optional.of(reply.getPeerLost())
+                                .filter(Wire.PeerLost::getHeard)
+                                .map(lost -> seconds(lost.getSilentSeconds())),
+                        seconds(reply.getPeerLost().getApartSeconds()));
             case BUSY -> new SiteReply.Busy(reply.getSendAgain());
 
             case OUTCOME_NOT_SET -> throw new IllegalArgumentException("a reply that says nothing");
         };
+    }
+
+    private static Duration seconds(long reported) {
+        return Duration.ofSeconds(Math.clamp(reported, 0, Integer.MAX_VALUE));
     }
 
     private SiteReply.Opened opened(Wire.Reply reply) {

@@ -40,19 +40,28 @@ final class MaskedBuild {
     private final AnalystId analyst;
     private final JobId job;
     private final CpuThrottle throttle;
+    private final BuildPrecedence.Turn turn;
     private Optional<Dealer> dealer = Optional.empty();
     private Wire.Stamp dealtFor = Wire.Stamp.getDefaultInstance();
     private long dealtAt;
     private Duration connectWithin = Duration.ZERO;
 
     /** @param job in whose name the sites log what they send */
-    MaskedBuild(Hub hub, RoundTrips trips, Pairing pairing, AnalystId analyst, JobId job, CpuThrottle throttle) {
+    MaskedBuild(
+            Hub hub,
+            RoundTrips trips,
+            Pairing pairing,
+            AnalystId analyst,
+            JobId job,
+            CpuThrottle throttle,
+            BuildPrecedence.Turn turn) {
         this.hub = hub;
         this.trips = trips;
         this.pairing = pairing;
         this.analyst = analyst;
         this.job = job;
         this.throttle = throttle;
+        this.turn = turn;
     }
 
     /** Places are held only during a try, so a pair whose link is down keeps no other pair waiting. */
@@ -105,8 +114,13 @@ final class MaskedBuild {
         if (waitsForASite()) {
             return Optional.empty();
         } else if (!outage.lasts()) {
+            if (turn.mustGiveWay()) {
+                return Optional.empty();
+            }
             try (BuildPlaces.Held _ = places.take(pairing)) {
-                return outage.lasts() || waitsForASite() ? Optional.empty() : Optional.of(tryOnce(outage));
+                return outage.lasts() || waitsForASite() || turn.mustGiveWay()
+                        ? Optional.empty()
+                        : Optional.of(tryOnce(outage));
             }
         } else if (!outage.beginProbe(this)) {
             return Optional.empty();
@@ -140,7 +154,7 @@ final class MaskedBuild {
                                     outage.end();
                                 }
                             },
-                            () -> outage.couldNotConnect(dealtAt));
+                            () -> outage.couldNotConnect(dealtAt, apartIn(replies)));
         }
         return replies;
     }
@@ -162,6 +176,14 @@ final class MaskedBuild {
         return silences.contains(Optional.empty())
                 ? Optional.empty()
                 : silences.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
+    }
+
+    /** The shorter of the two sites' counts, so that neither can end the other's jobs early. */
+    private static Duration apartIn(Map<SiteId, SiteReply.Outcome> replies) {
+        return replies.values().stream()
+                .map(reply -> reply instanceof SiteReply.PeerLost lost ? lost.apart() : Duration.ZERO)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     sealed interface Outcome {}
@@ -192,7 +214,7 @@ final class MaskedBuild {
         Map<SiteId, Work> work = new HashMap<>();
         parties.forEach((site, party) -> work.put(site, new Work(List.of(party.side()), Set.of())));
         Map<SiteId, EncodedWork> encoded = new WorkEncoder().encode(work);
-        return trips.makeTogether(parties.keySet(), (site, stamp, _, mirror) -> {
+        return trips.makeTogether(parties.keySet(), turn::turnedAwayBy, (site, stamp, _, mirror) -> {
                     Wire.Step.Builder head = head(parties.get(site), stamp);
                     Optional.ofNullable(supplies.get(site)).ifPresent(head.getDealBuilder()::setSupplies);
                     return encoded.get(site).message(head, mirror);

@@ -70,6 +70,7 @@ final class MaskedBuilds {
     private final CpuThrottle throttle;
     private final Map<Lineage, Build> builds = new HashMap<>();
     private final BuildPlaces places = new BuildPlaces();
+    private final BuildPrecedence precedence;
     private final Map<List<SiteId>, PeerOutage> outages = new ConcurrentHashMap<>();
     private final AtomicLong serials = new AtomicLong();
     private final Set<AttemptId> building = ConcurrentHashMap.newKeySet();
@@ -77,6 +78,7 @@ final class MaskedBuilds {
 
     MaskedBuilds(Hub hub, SiteRegister register) {
         this.hub = hub;
+        this.precedence = new BuildPrecedence(hub.clock());
         this.store = new MaskedProductStore(register, STORE_BYTES);
         this.throttle = new CpuThrottle(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
@@ -84,6 +86,7 @@ final class MaskedBuilds {
     }
 
     void takeOver() {
+        outages.clear();
         store.load();
     }
 
@@ -217,10 +220,10 @@ final class MaskedBuilds {
                 first.attempt().number());
         RoundTrips trips = hub.enrol(own, first.resumption(), serial * STEPS_APART);
         building.add(own);
-        try {
-            PeerOutage outage = outages.computeIfAbsent(
-                    List.of(pairing.caller().site(), pairing.host().site()), _ -> new PeerOutage(hub.clock()));
-            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle).run(places, outage);
+        List<SiteId> pair = List.of(pairing.caller().site(), pairing.host().site());
+        try (BuildPrecedence.Turn turn = precedence.join(Set.copyOf(pair))) {
+            PeerOutage outage = outages.computeIfAbsent(pair, _ -> new PeerOutage(hub.clock()));
+            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle, turn).run(places, outage);
         } finally {
             trips.close();
             building.remove(own);

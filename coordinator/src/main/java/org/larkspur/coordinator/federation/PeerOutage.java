@@ -23,6 +23,7 @@ final class PeerOutage {
 
     private final AwakeClock clock;
     private long since;
+    private boolean hasBeenTried;
     private OptionalLong lastFailure = OptionalLong.empty();
     private OptionalLong givenUp = OptionalLong.empty();
     private Optional<Object> prober = Optional.empty();
@@ -66,6 +67,7 @@ final class PeerOutage {
 
     /** A try has run to its end. */
     synchronized void end() {
+        hasBeenTried = true;
         lastFailure = OptionalLong.empty();
         since = clock.nanos();
     }
@@ -84,7 +86,20 @@ final class PeerOutage {
         }
     }
 
+    /**
+     * The same, with what both sites say of the outage. A leader's first try takes their word for the time before it led, but
+     * never decides alone.
+     */
+    synchronized void couldNotConnect(long begun, Duration apart) {
+        boolean first = !hasBeenTried;
+        couldNotConnect(begun);
+        if (first) {
+            since = Math.min(since, clock.nanos() - apart.toNanos());
+        }
+    }
+
     private void failed(long apartSince) {
+        hasBeenTried = true;
         if (!lasts()) {
             // An earlier outage's probe may still be streaming.
             prober = Optional.empty();

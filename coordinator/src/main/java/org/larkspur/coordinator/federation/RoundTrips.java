@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AttemptId;
@@ -125,15 +126,21 @@ final class RoundTrips {
      * <p>No outcome in the result is {@link SiteReply.Busy} or {@link SiteReply.CopyLost}.
      */
     ReplyCollector.Complete make(Set<SiteId> sites, Request request) throws InterruptedException {
-        return make(sites, request, false);
+        return make(sites, request, false, _ -> {});
     }
 
-    /** The same for sites that work with each other, and so must all start again if one is busy. */
-    ReplyCollector.Complete makeTogether(Set<SiteId> sites, Request request) throws InterruptedException {
-        return make(sites, request, true);
+    /**
+     * The same for sites that work with each other, and so must all start again if one is busy.
+     *
+     * @param turnedAway is told each time which sites were
+     */
+    ReplyCollector.Complete makeTogether(Set<SiteId> sites, Consumer<List<SiteId>> turnedAway, Request request)
+            throws InterruptedException {
+        return make(sites, request, true, turnedAway);
     }
 
-    private ReplyCollector.Complete make(Set<SiteId> sites, Request request, boolean together)
+    private ReplyCollector.Complete make(
+            Set<SiteId> sites, Request request, boolean together, Consumer<List<SiteId>> turnedAway)
             throws InterruptedException {
         long step = nextStep++;
         asked.addAll(sites);
@@ -163,6 +170,7 @@ final class RoundTrips {
                 }
                 case ReplyCollector.Deferred _ -> {
                     callOff(stamp, collector.owing());
+                    turnedAway.accept(sites.stream().filter(collector::wasBusy).toList());
                     backOff(tryNumber);
                 }
                 case ReplyCollector.Broken _ -> broken++;

@@ -24,8 +24,11 @@ record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
     /** A site's share of a masked product. */
     record Shared(DataVersion version, Wire.Share share) implements Outcome {}
 
-    /** @param silence for how long the site had not heard its peer by then, if it heard it at all in this try */
-    record PeerLost(Optional<Duration> silence) implements Outcome {}
+    /**
+     * @param silence for how long the site had not heard its peer by then, if it heard it at all in this try
+     * @param apart for how long the site has failed to reach it, under any leader
+     */
+    record PeerLost(Optional<Duration> silence, Duration apart) implements Outcome {}
 
     /** The whole request, and not one fragment of it. */
     record Refused(Refusal refusal) implements Outcome {}

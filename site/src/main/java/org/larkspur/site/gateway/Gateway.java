@@ -34,6 +34,7 @@ public final class Gateway implements AutoCloseable {
     private final Attempts attempts;
     private final SiteStatus status;
     private final Optional<MaskedExchange> joins;
+    private final UnreachedPeers peers;
     private final Quota unsent;
     private final Map<Endpoint, Call> calls = new ConcurrentHashMap<>();
     private Runnable stopDialling = () -> {};
@@ -56,6 +57,7 @@ public final class Gateway implements AutoCloseable {
         this.unsent = evaluator.workMemory().unsent;
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
+        this.peers = new UnreachedPeers(clock);
         this.status = new SiteStatus(store, log, evaluator, new MissingLine(markFolder));
         this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), store, policy, evaluator, clock);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
@@ -129,7 +131,7 @@ public final class Gateway implements AutoCloseable {
 
     private void call(Dialer dialer, Endpoint coordinator) {
         Outbox outbox = new Outbox(log, unsent);
-        Session session = new Session(coordinator.name(), attempts, status, joins, outbox, clock);
+        Session session = new Session(coordinator.name(), attempts, status, joins, peers, outbox, clock);
         calls.put(coordinator, new Call(session, clock.nanos()));
         outbox.dial(dialer, coordinator, session::listen);
     }

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,15 +22,18 @@ import org.larkspur.site.boundary.Purpose;
 final class MaskedSteps {
     private final String coordinator;
     private final Optional<MaskedExchange> joins;
+    private final UnreachedPeers peers;
     private final SiteStatus site;
     private final Outbox outbox;
 
     /** For each attempt that is building a product, its newest try. An older one is of no use to anyone. */
     private final Map<AttemptId, Stamp> running = new ConcurrentHashMap<>();
 
-    MaskedSteps(String coordinator, Optional<MaskedExchange> joins, SiteStatus site, Outbox outbox) {
+    MaskedSteps(
+            String coordinator, Optional<MaskedExchange> joins, UnreachedPeers peers, SiteStatus site, Outbox outbox) {
         this.coordinator = coordinator;
         this.joins = joins;
+        this.peers = peers;
         this.site = site;
         this.outbox = outbox;
     }
@@ -68,11 +72,13 @@ final class MaskedSteps {
         Permit permit = step.permit();
         Supplier<Optional<Refusal>> objectionNow =
                 () -> permit.objection().or(() -> joins.orElseThrow().objectionTo(deal, purpose, work));
+        long begun = peers.now();
         var _ = joins.orElseThrow()
                 .multiply(deal, purpose, work, step.verdicts().thenApply(List::getFirst), wanted)
                 .whenComplete((share, failure) -> {
                     boolean due = wanted.getAsBoolean();
                     running.remove(stamp.attempt(), stamp);
+                    Duration apart = noteEnd(deal.getPeer(), begun, failure, due);
                     if (!site.mayServe()) {
                         outbox.close();
                     } else if (due) {
@@ -80,7 +86,7 @@ final class MaskedSteps {
                         if (objection.isPresent()) {
                             outbox.post(OutgoingMessage.refusal(coordinator, stamp, logged, objection.get()));
                         } else if (failure != null) {
-                            outbox.post(refusal(purpose, logged, failure));
+                            outbox.post(refusal(purpose, logged, failure, apart));
                         } else {
                             outbox.post(
                                     OutgoingMessage.share(coordinator, stamp, logged, side, share),
@@ -94,9 +100,19 @@ final class MaskedSteps {
         running.remove(stamp.attempt(), stamp);
     }
 
-    private OutgoingMessage refusal(Purpose purpose, Purpose logged, Throwable failure) {
+    /** Returns how long the outage has lasted. A try that found no room, or was called off unanswered, says nothing of the link. */
+    private Duration noteEnd(String peer, long begun, Throwable failure, boolean due) {
         if (failure instanceof PeerLost lost) {
-            return OutgoingMessage.peerLost(coordinator, purpose.stamp(), logged, lost.silence());
+            return due || lost.silence().isPresent() ? peers.lost(peer, begun, lost) : Duration.ZERO;
+        } else if (!(failure instanceof CancellationException)) {
+            peers.forget(peer);
+        }
+        return Duration.ZERO;
+    }
+
+    private OutgoingMessage refusal(Purpose purpose, Purpose logged, Throwable failure, Duration apart) {
+        if (failure instanceof PeerLost lost) {
+            return OutgoingMessage.peerLost(coordinator, purpose.stamp(), logged, lost.silence(), apart);
         }
         return failure instanceof CancellationException
                 ? OutgoingMessage.busy(coordinator, purpose)

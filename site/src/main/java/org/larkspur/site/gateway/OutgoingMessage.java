@@ -137,8 +137,10 @@ final class OutgoingMessage {
         return control(to, refusal.name(), purpose, stamped(stamp).setRefused(refusal.name()));
     }
 
-    static OutgoingMessage peerLost(String to, Stamp stamp, Purpose purpose, Optional<Duration> silence) {
-        Wire.PeerLost.Builder lost = Wire.PeerLost.newBuilder().setHeard(silence.isPresent());
+    static OutgoingMessage peerLost(
+            String to, Stamp stamp, Purpose purpose, Optional<Duration> silence, Duration apart) {
+        Wire.PeerLost.Builder lost =
+                Wire.PeerLost.newBuilder().setHeard(silence.isPresent()).setApartSeconds(apart.toSeconds());
         silence.map(Duration::toSeconds).ifPresent(lost::setSilentSeconds);
         return control(to, Refusal.PEER_LOST.name(), purpose, stamped(stamp).setPeerLost(lost));
     }

@@ -56,9 +56,10 @@ final class Session {
             Attempts attempts,
             SiteStatus site,
             Optional<MaskedExchange> joins,
+            UnreachedPeers peers,
             Outbox outbox,
             AwakeClock clock) {
-        this.masked = new MaskedSteps(coordinator, joins, site, outbox);
+        this.masked = new MaskedSteps(coordinator, joins, peers, site, outbox);
         this.steps = new Steps(coordinator, attempts, site, masked, outbox);
         this.refusals = new Refusals(coordinator, outbox);
         this.heartbeats = new Heartbeats(coordinator, site, outbox);
