@@ -11,6 +11,6 @@ been waiting for its peer. The coordinator tries again. If every try sticks, `Fu
 
 **Still open.** Rows that are scanned for any job count, because the try's own pass may be waiting its turn. So a site that is stuck in one product, and goes on working for others, is not noticed.
 
-**Tests.** `SlowExchangeTest.aPeerThatSendsOnlyKeepAlivesIsGivenUp` and `aSiteThatScansMayBeBusyForTwentyMinutes`.
+**Tests.** `SlowExchangeTest.aPeerThatSendsOnlyKeepAlivesIsGivenUp` and `aSiteThatScansMayBeBusyForTwelveMinutes`.
 
 **Cost.** Nothing.

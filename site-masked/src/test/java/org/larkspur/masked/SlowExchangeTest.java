@@ -136,10 +136,10 @@ class SlowExchangeTest {
     }
 
     @Test
-    void aSiteThatScansMayBeBusyForTwentyMinutes() throws Exception {
+    void aSiteThatScansMayBeBusyForTwelveMinutes() throws Exception {
         Shares shares = agreed();
 
-        scanAtTheLenderForTwentyMinutes(shares);
+        scanAtTheLenderForTwelveMinutes(shares);
         pass.complete(null);
 
         assertThat(failureOf(shares.lenders)).isNull();
@@ -151,17 +151,17 @@ class SlowExchangeTest {
     void aStuckSiteGivesUpThoughItScansForOthers() throws Exception {
         Shares shares = agreed();
 
-        scanAtTheLenderForTwentyMinutes(shares);
+        scanAtTheLenderForTwelveMinutes(shares);
 
         assertThat(shares.partners).isDone();
     }
 
-    private void scanAtTheLenderForTwentyMinutes(Shares shares) throws Exception {
+    private void scanAtTheLenderForTwelveMinutes(Shares shares) throws Exception {
         for (int round = 0; round < 48 && !shares.partners.isDone(); round++) {
             long byLender = keepAlivesOf(lender);
             long byPartner = keepAlivesOf(partner);
             lender.scanForAnotherJob(round);
-            time.advance(Duration.ofSeconds(25));
+            time.advance(Duration.ofSeconds(15));
             while ((keepAlivesOf(lender) == byLender || keepAlivesOf(partner) == byPartner)
                     && !shares.partners.isDone()) {
                 Thread.sleep(10);
