@@ -13,3 +13,5 @@ Tries that are under way go on, and their memory is then left for it. A build gi
 **Test.** `MaskedTriesTest.laterProductsDoNotTakeTheMemoryThatAWideOneWaitsFor`.
 
 **Cost.** Narrow products that would have fitted wait behind a wide one, and for up to 10 s after it has been let in.
+
+**Not the same.** A product beside busy loops is slow by design: `CpuThrottle` rests 15 times as long as it works. One that takes 37 s at idle sites may so take ten minutes.
