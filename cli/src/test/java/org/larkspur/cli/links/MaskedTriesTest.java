@@ -49,7 +49,9 @@ class MaskedTriesTest {
 
     private final RoomForOne lender = new RoomForOne(false);
     private final RoomForOne partner = new RoomForOne(true);
+    private final List<CompletableFuture<AdditiveShare>> slowFailures = new CopyOnWriteArrayList<>();
     private volatile boolean linkIsDown;
+    private volatile boolean failsSlowly;
     private Simulation world;
 
     @BeforeEach
@@ -111,6 +113,34 @@ class MaskedTriesTest {
         }
 
         assertThat(world.finish(resumed)).contains(MET);
+    }
+
+    @Test
+    void aTryThatBeganBeforeTheLinkHealedFailsNoJobThatCameAfter() throws Exception {
+        linkIsDown = true;
+        Future<List<Answer>> givenUp = askForTheProduct(world.hub());
+        while (!givenUp.isDone()) {
+            tick();
+        }
+        failsSlowly = true;
+        RowExpr cards = RowExpr.source(CARDS, TestSite.COLS);
+        var _ = askForTheProduct(world.hub(), "early", cards);
+        while (slowFailures.size() < 2) {
+            tick();
+        }
+
+        linkIsDown = false;
+        tick();
+        Future<List<Answer>> same = askForTheProduct(world.hub(), "same", cards);
+        Future<List<Answer>> other = askForTheProduct(world.hub(), "other", cards.map(UnaryOp.ABS));
+        pass(3);
+        slowFailures.forEach(share -> share.completeExceptionally(new PeerLost(Optional.empty())));
+        while (!same.isDone() || !other.isDone()) {
+            tick();
+        }
+
+        assertThat(world.finish(same)).contains(MET);
+        assertThat(world.finish(other)).contains(MET);
     }
 
     @Test
@@ -198,7 +228,10 @@ class MaskedTriesTest {
             if (!builds.contains(build)) {
                 builds.add(build);
             }
-            if (linkIsDown) {
+            if (linkIsDown && failsSlowly) {
+                slowFailures.add(new CompletableFuture<>());
+                return slowFailures.getLast();
+            } else if (linkIsDown) {
                 return CompletableFuture.failedFuture(new PeerLost(Optional.empty()));
             } else if (++tries <= fullFor || held.isPresent() || (fullForTheFirstBuild && builds.indexOf(build) == 0)) {
                 return CompletableFuture.failedFuture(new CancellationException());

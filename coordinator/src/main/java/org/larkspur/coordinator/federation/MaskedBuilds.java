@@ -49,19 +49,29 @@ final class MaskedBuilds {
     private static final class Build {
         final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
         final AnalystId analyst;
+        final PeerOutage outage;
+        final long begun;
         Thread thread;
         int waiters;
 
-        Build(AnalystId analyst) {
+        Build(AnalystId analyst, PeerOutage outage, long begun) {
             this.analyst = analyst;
+            this.outage = outage;
+            this.begun = begun;
         }
 
-        /** A site that shuts out the analyst who began the build has said nothing of the others who wait for it. */
-        boolean wasDeniedToOtherThan(AnalystId waiter) {
-            return !waiter.equals(analyst)
-                    && outcome.state() == Future.State.SUCCESS
+        /**
+         * A site that shuts out the analyst who began the build has said nothing of the others who wait for it. Nor has a
+         * link that was last tried before they came.
+         */
+        boolean wasRefusedOnlyToOthers(AnalystId waiter, long waitingSince) {
+            return outcome.state() == Future.State.SUCCESS
                     && outcome.resultNow() instanceof MaskedBuild.Refused(SiteId _, Refusal refusal)
-                    && refusal == Refusal.NOT_ADMITTED;
+                    && switch (refusal) {
+                        case NOT_ADMITTED -> !waiter.equals(analyst);
+                        case PEER_LOST -> outage.wasGivenUpSince(begun) && !outage.wasGivenUpSince(waitingSince);
+                        default -> false;
+                    };
         }
     }
 
@@ -114,9 +124,10 @@ final class MaskedBuilds {
         Map<Pairing, MaskedBuild.Outcome> outcomes = new HashMap<>();
         Map<Pairing, Build> open = new HashMap<>();
         BlockingQueue<Pairing> ended = new LinkedBlockingQueue<>();
+        long since = hub.clock().nanos();
         try {
             Consumer<Pairing> follow = pairing -> {
-                Build build = join(pairing, attempt, analyst);
+                Build build = join(pairing, attempt, analyst, since);
                 open.put(pairing, build);
                 var _ = build.outcome.whenComplete((_, _) -> ended.add(pairing));
             };
@@ -128,7 +139,7 @@ final class MaskedBuilds {
                         "masked products, of which %d of %d are built"
                                 .formatted(outcomes.size(), outcomes.size() + open.size()));
                 Pairing pairing = ended.take();
-                if (open.containsKey(pairing) && open.get(pairing).wasDeniedToOtherThan(analyst)) {
+                if (open.containsKey(pairing) && open.get(pairing).wasRefusedOnlyToOthers(analyst, since)) {
                     leave(pairing, open.remove(pairing));
                     follow.accept(pairing);
                 } else if (open.containsKey(pairing)) {
@@ -165,11 +176,12 @@ final class MaskedBuilds {
                 .toList();
     }
 
-    private synchronized Build join(Pairing pairing, RoundTrips attempt, AnalystId analyst) {
+    private synchronized Build join(Pairing pairing, RoundTrips attempt, AnalystId analyst, long since) {
         Lineage name = pairing.name();
         Build build = Optional.ofNullable(builds.get(name))
-                .filter(known -> !known.wasDeniedToOtherThan(analyst))
-                .orElseGet(() -> new Build(analyst));
+                .filter(known -> !known.wasRefusedOnlyToOthers(analyst, since))
+                .orElseGet(
+                        () -> new Build(analyst, outageOf(pairing), hub.clock().nanos()));
         if (build.waiters == 0) {
             if (builds.size() >= MOST_BUILDS) {
                 throw new LarkspurException(
@@ -187,6 +199,11 @@ final class MaskedBuilds {
         }
         build.waiters++;
         return build;
+    }
+
+    private PeerOutage outageOf(Pairing pairing) {
+        return outages.computeIfAbsent(
+                List.of(pairing.caller().site(), pairing.host().site()), _ -> new PeerOutage(hub.clock()));
     }
 
     private synchronized void leave(Pairing pairing, Build build) {
@@ -220,10 +237,9 @@ final class MaskedBuilds {
                 first.attempt().number());
         RoundTrips trips = hub.enrol(own, first.resumption(), serial * STEPS_APART);
         building.add(own);
-        List<SiteId> pair = List.of(pairing.caller().site(), pairing.host().site());
-        try (BuildPrecedence.Turn turn = precedence.join(Set.copyOf(pair))) {
-            PeerOutage outage = outages.computeIfAbsent(pair, _ -> new PeerOutage(hub.clock()));
-            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle, turn).run(places, outage);
+        try (BuildPrecedence.Turn turn =
+                precedence.join(Set.of(pairing.caller().site(), pairing.host().site()))) {
+            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle, turn).run(places, outageOf(pairing));
         } finally {
             trips.close();
             building.remove(own);

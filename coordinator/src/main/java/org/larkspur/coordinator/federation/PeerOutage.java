@@ -82,7 +82,8 @@ final class PeerOutage {
         boolean goesOn = lasts();
         failed(goesOn ? since : Math.max(begun, clock.nanos() - TO_CONNECT.toNanos()));
         if (goesOn && begun - since >= LONGEST.toNanos()) {
-            givenUp = lastFailure;
+            // The link may have healed since this try dialled, so it says nothing to whoever came later.
+            givenUp = OptionalLong.of(begun);
         }
     }
 
