@@ -2,6 +2,7 @@ package org.larkspur.accuracy;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -19,7 +20,7 @@ public sealed interface Combined {
     /** The memory that its cells take. */
     default long bytes() {
         return switch (this) {
-            case Exact(Reply.Value(Matrix cells)) -> (long) Double.BYTES * cells.values().length;
+            case Exact(Reply.Value(Matrix cells, Optional<Matrix> _)) -> (long) Double.BYTES * cells.values().length;
             case Exact _ -> 0;
             case Summed summed -> 2L * Double.BYTES * summed.total.magnitudes().length;
             // As a rule it has a copy for each of two perturbed runs.
@@ -32,7 +33,7 @@ public sealed interface Combined {
         /** The gate takes the sign off a zero. */
         @Override
         public Reply perturbed(Rounding rounding) {
-            return reply instanceof Reply.Value(Matrix cells) && !rounding.isExact()
+            return reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _) && !rounding.isExact()
                     ? new Reply.Value(new Matrix(
                             cells.rows(),
                             cells.cols(),
@@ -51,7 +52,7 @@ public sealed interface Combined {
 
         @Override
         public Reply perturbed(Rounding rounding) {
-            return new Reply.Value(total.disturbed(rounding));
+            return new Reply.Value(total.disturbed(rounding), total.balances());
         }
     }
 
@@ -69,7 +70,9 @@ public sealed interface Combined {
         @Override
         public Reply perturbed(Rounding rounding) {
             return copies.computeIfAbsent(
-                    rounding, _ -> new Reply.Table(new MomentTable(leftPivot, rightPivot, total.disturbed(rounding))));
+                    rounding,
+                    _ -> new Reply.Table(
+                            new MomentTable(leftPivot, rightPivot, total.disturbed(rounding)), total.balances()));
         }
     }
 }

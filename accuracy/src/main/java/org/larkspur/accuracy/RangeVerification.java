@@ -228,7 +228,8 @@ final class RangeVerification {
                 Reply reply = replies.get(one.check().lineage());
                 if (findingOf(reply) == Finding.UNKNOWN) {
                     return Optional.empty();
-                } else if (!(reply instanceof Reply.Value(Matrix cells) && claims.agrees(one.check(), cells))) {
+                } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
+                        && claims.agrees(one.check(), cells))) {
                     failed.add(one.check().fragment().lineage());
                 }
             }

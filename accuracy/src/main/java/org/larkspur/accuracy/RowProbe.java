@@ -229,8 +229,8 @@ final class RowProbe {
 
     private static Optional<Matrix> cellsOf(Reply reply) {
         return switch (reply) {
-            case Reply.Value(Matrix cells) -> Optional.of(cells);
-            case Reply.Table(MomentTable table) -> Optional.of(table.cells());
+            case Reply.Value(Matrix cells, Optional<Matrix> _) -> Optional.of(cells);
+            case Reply.Table(MomentTable table, Optional<Matrix> _) -> Optional.of(table.cells());
             case Reply.Refused _ -> Optional.empty();
         };
     }

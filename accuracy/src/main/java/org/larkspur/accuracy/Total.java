@@ -2,18 +2,25 @@ package org.larkspur.accuracy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.Reply;
 
 /**
  * The sites' cells added up, always in the same order and with the rounding errors carried along.
  *
  * @param magnitudes for each cell, the size of what was added; zero where the sum is exact, as a count is, and
  *     infinite where it may have overflowed
+ * @param balances see {@link Reply#balances}
  */
-public record Total(Matrix sum, double[] magnitudes) {
+public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) {
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
+
+    public Total(Matrix sum, double[] magnitudes) {
+        this(sum, magnitudes, Optional.empty());
+    }
 
     /** @param cancelled the sizes of terms that cancelled before they got into the parts */
     public static Total of(List<Matrix> parts, List<Matrix> cancelled) {
@@ -36,13 +43,18 @@ public record Total(Matrix sum, double[] magnitudes) {
         for (Matrix sizes : cancelled) {
             Arrays.setAll(magnitudes, i -> magnitudes[i] + sizes.values()[i]);
         }
+        double[] balances = new double[sums.length];
         for (int i = 0; i < sums.length; i++) {
             sums[i] += Double.isFinite(sums[i]) ? errors[i] : 0;
             if (fractions[i] == 0 && magnitudes[i] < LARGEST_SURE_INTEGER) {
+                balances[i] = SafeRange.cancels(sums[i], magnitudes[i]) ? magnitudes[i] : 0;
                 magnitudes[i] = 0;
             }
         }
-        return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes);
+        return new Total(
+                new Matrix(first.rows(), first.cols(), sums),
+                magnitudes,
+                Optional.of(new Matrix(first.rows(), first.cols(), balances)).filter(sizes -> !sizes.isZero()));
     }
 
     /** A subnormal product is rounded otherwise if it is fused with its addition. */
@@ -51,7 +63,8 @@ public record Total(Matrix sum, double[] magnitudes) {
                 sum,
                 Arrays.stream(magnitudes)
                         .map(size -> size == 0 ? 0 : Math.max(size, Double.MIN_NORMAL))
-                        .toArray());
+                        .toArray(),
+                balances);
     }
 
     /** With the larger errors that a mean must have. */
@@ -60,7 +73,8 @@ public record Total(Matrix sum, double[] magnitudes) {
                 sum,
                 Arrays.stream(magnitudes)
                         .map(size -> Rounding.UNITS_OF_A_SUM * size)
-                        .toArray());
+                        .toArray(),
+                balances);
     }
 
     /** Whether every part of every cell is whole. */

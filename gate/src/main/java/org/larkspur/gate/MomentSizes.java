@@ -25,7 +25,9 @@ final class MomentSizes {
         for (int i = 0; i < left.length; i++) {
             for (int j = 0; j < right.length; j++) {
                 double cell = Math.abs(released.cells().get(i, j));
-                if (cell > 0 && cell < ReleaseGate.CANCELLED * left[i] * right[j]) {
+                boolean cancelsToZero = (j == right.length - 1 && isUnshifted(released.leftPivot(), i))
+                        || (i == left.length - 1 && isUnshifted(released.rightPivot(), j));
+                if ((cell > 0 || cancelsToZero) && cell < ReleaseGate.CANCELLED * left[i] * right[j]) {
                     told[i] = left[i];
                     told[left.length + j] = right[j];
                     any = true;
@@ -33,6 +35,11 @@ final class MomentSizes {
             }
         }
         return any ? Optional.of(Matrix.row(told)) : Optional.empty();
+    }
+
+    /** Two columns may give zero because they share no row. One column's own sum, about no pivot, can only have cancelled. */
+    private static boolean isUnshifted(Matrix pivots, int col) {
+        return col < pivots.cols() && pivots.get(0, col) == 0;
     }
 
     /** Terms of random signs add up to the product of two columns' norms over the root of the rows. */

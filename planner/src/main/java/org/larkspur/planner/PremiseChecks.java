@@ -51,7 +51,8 @@ final class PremiseChecks {
     Optional<Stage> answer(List<Reply> replies) {
         for (int i = 0; i < replies.size(); i++) {
             long allRows = premises.get(i).count().partials().map().getFirst().rows();
-            if (!(replies.get(i) instanceof Reply.Value(Matrix count) && Bound.isConfirmedBy(count, allRows))) {
+            if (!(replies.get(i) instanceof Reply.Value(Matrix count, Optional<Matrix> _)
+                    && Bound.isConfirmedBy(count, allRows))) {
                 return Optional.of(premises.get(i).stage());
             }
         }

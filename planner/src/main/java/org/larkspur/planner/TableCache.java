@@ -2,6 +2,7 @@ package org.larkspur.planner;
 
 import java.util.Optional;
 import org.larkspur.algebra.Lru;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.GramTable;
@@ -17,8 +18,8 @@ final class TableCache {
         static Entry of(Coverage extent, Reply reply) {
             return new Entry(
                     extent,
-                    reply instanceof Reply.Table(MomentTable moments)
-                            ? Optional.of(new GramTable(extent, moments))
+                    reply instanceof Reply.Table(MomentTable moments, Optional<Matrix> _)
+                            ? Optional.of(new GramTable(extent, moments, reply.balances()))
                             : Optional.empty(),
                     reply);
         }

@@ -99,7 +99,12 @@ final class Combine {
                     before, i -> before[i] + (Math.abs(sent[i]) > 64 * Math.abs(kept[i]) ? Math.abs(sent[i]) : 0));
         }
         cancelled.add(Matrix.row(before));
-        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), Total.of(moved, cancelled));
+        Total total = Total.of(moved, cancelled);
+        // A diagonal tells the sizes of balanced columns by itself.
+        return new Combined.Tabled(
+                heaviest.leftPivot(),
+                heaviest.rightPivot(),
+                moments.symmetric() ? new Total(total.sum(), total.magnitudes()) : total);
     }
 
     /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */

@@ -23,7 +23,7 @@ final class ReplyCodec {
     static StoredReply encode(Lineage key, Combined reply) {
         StoredReply.Builder stored = StoredReply.newBuilder().setQuestion(Identifiers.encode(key));
         switch (reply) {
-            case Combined.Exact(Reply.Value(Matrix cells))
+            case Combined.Exact(Reply.Value(Matrix cells, Optional<Matrix> _))
             when cells.values().length <= MOST_CELLS -> stored.setCells(Matrices.aggregate(cells));
             case Combined.Summed(Total total) when total.magnitudes().length <= MOST_CELLS -> encode(total, stored);
             case Combined.Tabled table
@@ -49,7 +49,10 @@ final class ReplyCodec {
         if (!reply.hasMagnitudes()) {
             return Optional.of(new Combined.Exact(new Reply.Value(cells)));
         }
-        Total total = new Total(cells, Matrices.decode(reply.getMagnitudes()).values());
+        Total total = new Total(
+                cells,
+                Matrices.decode(reply.getMagnitudes()).values(),
+                reply.hasBalances() ? Optional.of(Matrices.decode(reply.getBalances())) : Optional.empty());
         return Optional.of(
                 reply.hasLeftPivot()
                         ? new Combined.Tabled(
@@ -61,5 +64,6 @@ final class ReplyCodec {
         Matrix sum = total.sum();
         stored.setCells(Matrices.aggregate(sum))
                 .setMagnitudes(Matrices.aggregate(new Matrix(sum.rows(), sum.cols(), total.magnitudes())));
+        total.balances().map(Matrices::aggregate).ifPresent(stored::setBalances);
     }
 }

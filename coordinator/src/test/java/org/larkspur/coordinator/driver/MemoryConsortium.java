@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -20,6 +21,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
@@ -31,6 +33,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Consortium;
@@ -55,6 +58,7 @@ final class MemoryConsortium implements Consortium {
     final Map<SiteId, Map<Lineage, RowExpr>> kept = new HashMap<>();
     final Map<SiteId, List<Fragment>> received = new HashMap<>();
     boolean sharesTables;
+    boolean tellsBalances;
     boolean admitsRangeChecks = true;
     SiteRates rates = SiteRates.ASSUMED;
     int roundTrips;
@@ -238,9 +242,35 @@ final class MemoryConsortium implements Consortium {
         Fragment plain = fragment.with(
                 fragment.cohort(), fragment.operands().stream().map(whole::get).toList());
         Partial partial = PlainEvaluator.evaluate(plain, sites.get(site));
-        return partial instanceof MomentTable table
+        Partial released = partial instanceof MomentTable table
                 ? withholdRareCells((Fragment.Moments) plain, table, site)
                 : partial;
+        return tellsBalances ? withBalances(plain, released, sites.get(site)) : released;
+    }
+
+    /** As the gate does, tells the size of each column that adds up to zero. */
+    private static Partial withBalances(Fragment fragment, Partial partial, Map<DatasetName, Matrix> data) {
+        if (partial instanceof MomentTable table && !((Fragment.Moments) fragment).symmetric()) {
+            double[] sizes = new double[table.cells().rows() + table.cells().cols()];
+            double[] left = balances(fragment.cohort(), ((Fragment.Moments) fragment).left(), data)
+                    .values();
+            System.arraycopy(left, 0, sizes, 0, left.length);
+            sizes[sizes.length - 1] = 1;
+            return new MomentTable(
+                    table.leftPivot(), table.rightPivot(), table.cells(), Optional.of(Matrix.row(sizes)));
+        }
+        return fragment instanceof Fragment.Sums(Cohort cohort, RowExpr input)
+                ? new Cells(((Cells) partial).values(), Optional.of(balances(cohort, input, data)))
+                : partial;
+    }
+
+    private static Matrix balances(Cohort cohort, RowExpr columns, Map<DatasetName, Matrix> data) {
+        Matrix sums = ((Cells) PlainEvaluator.evaluate(new Fragment.Sums(cohort, columns), data)).values();
+        Matrix squares = ((Cells) PlainEvaluator.evaluate(
+                        new Fragment.Sums(cohort, columns.zip(BinaryOp.MULTIPLY, columns)), data))
+                .values();
+        return Cellwise.tabulate(
+                1, sums.cols(), (_, col) -> sums.get(0, col) == 0 ? Math.sqrt(squares.get(0, col)) : 0);
     }
 
     /** The partner answers for all the rows, and the lenders with zeros. */

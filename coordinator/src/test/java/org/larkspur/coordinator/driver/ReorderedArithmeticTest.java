@@ -15,7 +15,6 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -204,10 +203,40 @@ class ReorderedArithmeticTest {
         assertThat(consortium.roundTrips).isLessThan(26);
     }
 
-    @Test
-    @KnownIssue("R10: a term of huge whole numbers whose sum is exactly 0 is not seen to have rounded the other site's")
-    void aBalancedTermOfWholeNumbersRoundsThePartners() throws InterruptedException {
-        assertRightOrRefused(withPartner() + "B = sum(read('signs') * 1e10 + z)");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(read('signs') * 1e10 + z)",
+                "sum(huge + z)",
+                "mean(z - huge)",
+                "sum(opposed + z)",
+                "sum(cbind(huge, z))",
+                "sum(huge + sigmoid(cbind(z, z) %*% matrix(0.3, 2, 1)))",
+                "sum(cbind(huge, z) %*% matrix('1 0.3', 2, 1))"
+            })
+    void aBalancedTermOfWholeNumbersRoundsThePartners(String value) throws InterruptedException {
+        assertRightOrRefused(withBalancedColumns() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(huge) + sum(z)",
+                "sum(huge + round(z))",
+                "sum(read('signs') * 5000 + z)",
+                "sum(huge + z * 1e9)"
+            })
+    void aBalanceThatRoundsNothingAwayCompletes(String value) throws InterruptedException {
+        scripts.assertRight(withBalancedColumns() + "B = " + value);
+    }
+
+    /** One balances within each lender, and the other only between them. */
+    private String withBalancedColumns() {
+        consortium.tellsBalances = true;
+        consortium
+                .atLenders("huge", table(1, (row, _) -> row % 2 == 0 ? 1e10 : -1e10))
+                .atLenders("opposed", table(1, (row, _) -> row < ROWS / 2 ? 1e10 : -1e10));
+        return withPartner() + "huge = read('huge'); opposed = read('opposed')\n";
     }
 
     @Test
@@ -220,12 +249,50 @@ class ReorderedArithmeticTest {
     }
 
     @Test
-    @KnownIssue("R9: a cell below 1e-290, all of whose terms vanish in a table of moments, is taken for zero")
     void aMildScaleKeepsTermsFromVanishing() throws InterruptedException {
         assertRightOrRefused(withPartner() + """
                 a = ifelse(x > 0, 1e-165, X[, 2] > 0); b = ifelse(x > 0, 1e-165, X[, 2] < 0)
                 A = cbind(a, b, z) * 1e10; G = t(A) %*% A; B = G[1, 2] * 1e300
                 """);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "A = cbind(a, b) * 1e10; G = t(A) %*% A; B = G[1, 2] * 1e300",
+                "B = t(a * 1e10) %*% (b * 1e10) * 1e300"
+            })
+    void aZeroThatHidesTinyTermsIsTakenFromTheRows(String script) throws InterruptedException {
+        String whole =
+                "a = ifelse(X[, 1] > 0, 1e-165, X[, 2] > 0); b = ifelse(X[, 1] > 0, 1e-165, X[, 2] < 0)\n" + script;
+        for (Map<String, String> plan : PLANS) {
+            Matrix federated = scripts.run(whole, new RunOptions(RunOptions.DEFAULT_TOLERANCE, plan));
+            assertThat(RelativeError.of(scripts.pooled(whole), federated))
+                    .as("%s", plan)
+                    .isLessThan(1e-11);
+        }
+    }
+
+    @Test
+    void aTrueZeroCostsARoundTripOnlyIfItIsScaledUp() throws InterruptedException {
+        String script = withPartner() + "A = cbind(max(x, 0), min(x, 0), z) * %s; B = t(A) %%*%% A";
+        scripts.assertRight(script.formatted("0.5"));
+        int unscaled = consortium.roundTrips;
+
+        scripts.assertRight(script.formatted("3"));
+
+        assertThat(consortium.roundTrips).isEqualTo(unscaled + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(x * z * 1e-100) * 1e100", "sum(1e100 * x * z)", "mean(x * (z * 1e-100)) * 1e100"})
+    void oneExtremeConstantAcrossSitesCompletes(String value) throws InterruptedException {
+        scripts.assertRight(withPartner() + "B = " + value);
+    }
+
+    @Test
+    void anExtremeConstantDoesNotMakeATinyFactorVanish() throws InterruptedException {
+        assertRightOrRefused(withPartner() + "B = sum(exp(x - 570) * exp(z + 130) * 1e-100) * 1e290");
     }
 
     private String withPartner() {

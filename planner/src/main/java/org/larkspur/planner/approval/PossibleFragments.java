@@ -113,6 +113,11 @@ final class PossibleFragments {
                     fragments.merge(combine.partials().fragment(), ofPremise, Boolean::logicalAnd);
                 case PlanNode.Guard guard -> collect(guard.fallback().apply(ANY_FAILURE), ofPremise, fragments);
                 case PlanNode.Assume assume -> assume.premises().forEach(premise -> collectCounts(premise, fragments));
+                case PlanNode.Contract contract ->
+                    contract.premisesOfZeros()
+                            .get()
+                            .orElse(List.of())
+                            .forEach(premise -> collectCounts(premise, fragments));
                 default -> {}
             }
         });

@@ -51,6 +51,23 @@ public final class Bilinear {
         LinearColumn[] second() {
             return swapped ? left : right;
         }
+
+        boolean scalesUpAZero(double[] cells, Part part, Optional<GramTable> table) {
+            double[] lefts = scalesOf(left, !swapped, table);
+            double[] rights = scalesOf(right, swapped, table);
+            return IntStream.range(0, part == Part.WHOLE ? cells.length : left.length)
+                    .anyMatch(i -> cells[i % cells.length] == 0
+                            && lefts[part == Part.WHOLE ? i / right.length : i] * rights[i % right.length] > 1);
+        }
+
+        /** With no weight, a constant line meets a plain sum, in which no product can have vanished. */
+        private double[] scalesOf(LinearColumn[] lines, boolean first, Optional<GramTable> table) {
+            double[] levels =
+                    table.map(found -> found.levelsUnderWeight(lines, first)).orElseGet(() -> new double[lines.length]);
+            return IntStream.range(0, lines.length)
+                    .mapToDouble(i -> Math.max(lines[i].slopes(), levels[i]))
+                    .toArray();
+        }
     }
 
     private final List<Block> blocks = new ArrayList<>();
@@ -60,6 +77,7 @@ public final class Bilinear {
     private final int leftCols;
     private final int rightCols;
     private Rounding rounding = Rounding.NONE;
+    private double[] balances = {};
 
     Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
         this.part = part;
@@ -182,10 +200,34 @@ public final class Bilinear {
                 return Optional.empty();
             }
         }
-        return Optional.of(
-                part == Part.WHOLE
-                        ? new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells)
-                        : Matrix.row(cells));
+        return Optional.of(shaped(symmetric ? mirrored(cells) : cells));
+    }
+
+    private Matrix shaped(double[] cells) {
+        return part == Part.WHOLE ? new Matrix(leftCols, rightCols, cells) : Matrix.row(cells);
+    }
+
+    /** For each cell of the value last evaluated, the size of the whole numbers that have balanced in it. */
+    public Matrix balances() {
+        return shaped(balances);
+    }
+
+    /**
+     * Whether a zero in the value may stand for products that underflowed at the sites, while the script scaled them up first.
+     *
+     * @param tables as given to {@link #evaluate}
+     */
+    public boolean scalesUpAZero(Matrix value, List<GramTable> tables, List<Patch> patches) {
+        double[] cells = value.values();
+        if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
+            return false;
+        }
+        Iterator<GramTable> unpatched = tables.iterator();
+        List<Integer> patched = patches.stream().map(Patch::block).toList();
+        return IntStream.range(0, blocks.size())
+                .anyMatch(b -> blocks.get(b)
+                        .scalesUpAZero(
+                                cells, part, patched.contains(b) ? Optional.empty() : Optional.of(unpatched.next())));
     }
 
     /** The whole product, with NaN in the cells that rest on a withheld one. */
@@ -236,13 +278,14 @@ public final class Bilinear {
         }
         double[] lefts = leftSizes.ofEachColumn();
         double[] rights = rightSizes.ofEachColumn();
+        balances = new double[cells.length];
         for (int i = 0; i < cells.length; i++) {
             double excess = switch (part) {
                 case WHOLE -> lefts[i / rightCols] + rights[i % rightCols];
                 case DIAGONAL -> lefts[i] + rights[i];
                 case TRACE -> leftSizes.ofAllColumns() + rightSizes.ofAllColumns();
             };
-            double hidden = switch (part) {
+            balances[i] = switch (part) {
                 case WHOLE -> leftSizes.hiddenByBalance(i / rightCols, rightSizes, i % rightCols);
                 case DIAGONAL -> leftSizes.hiddenByBalance(i, rightSizes, i);
                 case TRACE ->
@@ -250,7 +293,7 @@ public final class Bilinear {
                             .mapToDouble(col -> leftSizes.hiddenByBalance(col, rightSizes, col))
                             .sum();
             };
-            inexact[i] += excess * Math.abs(cells[i]) + (cells[i] == Math.rint(cells[i]) ? 0 : hidden);
+            inexact[i] += excess * Math.abs(cells[i]) + (cells[i] == Math.rint(cells[i]) ? 0 : balances[i]);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }

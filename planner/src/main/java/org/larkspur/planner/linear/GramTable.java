@@ -2,6 +2,7 @@ package org.larkspur.planner.linear;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
@@ -11,17 +12,20 @@ import org.larkspur.algebra.rows.RowExpr;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
-    /** Scaled up by less, what has vanished from a table is below 1e-290 in the script too. */
+    /** A zero that is scaled up by more is not believed. Under a smaller scale it rests on a premise. */
     static final double LARGEST_HARMLESS_SCALE = 0x1p80;
 
     private final double[] cells;
+    private final Optional<Matrix> balances;
     private final int width;
     private final Axis left;
     private final Axis right;
     private final boolean symmetric;
     private final boolean weighted;
 
-    public GramTable(Coverage coverage, MomentTable table) {
+    /** @param balances the size of the terms of each whole cell that has cancelled */
+    public GramTable(Coverage coverage, MomentTable table, Optional<Matrix> balances) {
+        this.balances = balances;
         // With no weight to underflow, a table of zeros is an empty cohort's.
         boolean isEmpty =
                 coverage.key().weight().equals(RowExpr.ONE) && table.cells().isZero();
@@ -140,6 +144,16 @@ public final class GramTable {
                         .allMatch(col -> cells[left.position[row] * width + right.position[col]] == 0));
     }
 
+    /** Under a weight a site multiplies three factors in its own order, so a large column scales a product up as a coefficient does. */
+    double[] levelsUnderWeight(LinearColumn[] lines, boolean first) {
+        return weighted
+                ? Arrays.stream(sizesOf(lines, first))
+                        .mapToDouble(RowSizes.Size::added)
+                        .map(level -> Double.isFinite(level) ? level : 0)
+                        .toArray()
+                : new double[lines.length];
+    }
+
     /** @param first whether the lines are over the table's left atom */
     RowSizes.Size[] sizesOf(LinearColumn[] lines, boolean first) {
         Axis axis = first ? left : right;
@@ -160,11 +174,17 @@ public final class GramTable {
                 // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
                 double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
                 spread += Math.abs(line.coef()[e] * deviation);
-                balanced += beyondPivot == 0 && isBalanced(at, first) ? Math.abs(line.coef()[e]) : 0;
+                double ofSigns = beyondPivot == 0 && isBalanced(at, first) ? Math.sqrt(Math.abs(weight)) : 0;
+                balanced += Math.abs(line.coef()[e]) * Math.max(ofSigns, toldBalance(at, first));
             }
-            sizes[i] = new RowSizes.Size(added, mean, spread, balanced * Math.sqrt(Math.abs(weight)));
+            sizes[i] = new RowSizes.Size(added, mean, spread, balanced);
         }
         return sizes;
+    }
+
+    private double toldBalance(int at, boolean first) {
+        return balances.map(sizes -> first ? sizes.get(at, right.ones()) : sizes.get(left.ones(), at))
+                .orElse(0.0);
     }
 
     /** Of a column that adds up to its pivot exactly: whether that is zero although its cells are not, and no squares tell their size. */

@@ -89,12 +89,49 @@ public final class HoistGram {
                                 factor.variesByRow() && !traits.of(factor).fitted())
                         .toList())
                 .filter(factors -> factors.size() > 2);
-        return Stream.concat(ofWeights, ofSum)
+        Set<Bound> premises = Stream.concat(ofWeights, ofSum)
                 .flatMap(List::stream)
-                .filter(factor -> factor.variesByRow() && groups.together(factor.datasets()))
-                .map(factor -> factor.map(UnaryOp.ABS).zip(BinaryOp.GREATER, RowExpr.constant(SafeRange.LARGEST)))
-                .map(isHuge -> new Bound(isHuge, 0))
+                .filter(this::canBeBounded)
+                .map(HoistGram::notHuge)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
+        if (written instanceof Fragment.Sums(Cohort _, RowExpr summed)) {
+            List<RowExpr> factors = roundedFactors(summed, traits);
+            if (factors.stream().anyMatch(Factors::isExtremeConstant)) {
+                factors.stream()
+                        .filter(this::canBeBounded)
+                        .forEach(factor -> Collections.addAll(premises, notHuge(factor), notTiny(factor)));
+            }
+        }
+        return premises;
+    }
+
+    /** If no factor of a table's terms is tiny, none of the terms has vanished, and its zeros are true. */
+    public List<Bound> premisesOfZeros(Coverage need) {
+        Fragment.Moments table = need.fragment();
+        return Stream.concat(Stream.of(table.left(), table.right()), Factors.of(table.weight()).stream())
+                .filter(factor -> canBeBounded(factor) && !traits.of(factor).logical())
+                .distinct()
+                .map(HoistGram::notTiny)
+                .toList();
+    }
+
+    private boolean canBeBounded(RowExpr factor) {
+        return factor.variesByRow() && groups.together(factor.datasets());
+    }
+
+    private static Bound notHuge(RowExpr factor) {
+        return new Bound(factor.map(UnaryOp.ABS).zip(BinaryOp.GREATER, RowExpr.constant(SafeRange.LARGEST)), 0);
+    }
+
+    /** The two comparisons differ only between zero and the safe range. Both are false of a missing cell. */
+    private static Bound notTiny(RowExpr factor) {
+        RowExpr size = factor.map(UnaryOp.ABS);
+        return new Bound(
+                size.zip(BinaryOp.GREATER, RowExpr.constant(0))
+                        .zip(
+                                BinaryOp.SUBTRACT,
+                                size.zip(BinaryOp.GREATER_OR_EQUAL, RowExpr.constant(SafeRange.SMALLEST))),
+                0);
     }
 
     /** The factors of a weight that are not masks. */

@@ -19,7 +19,7 @@ final class RowSizes {
      *
      * @param added the magnitudes of all that went into it, even if it has been taken off again
      * @param spread roughly how far it is from its mean
-     * @param balanced the norm of its columns that add up to exactly zero, if they are signs, the smallest whole numbers that do
+     * @param balanced the norm of its whole columns that add up to next to nothing. Where no site has told it, that of signs
      */
     record Size(double added, double mean, double spread, double balanced) {}
 

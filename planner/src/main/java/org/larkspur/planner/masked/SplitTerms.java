@@ -115,6 +115,11 @@ public final class SplitTerms {
                         Cellwise.repeat(part.value.orElseThrow(), rows, cols).values())
                 .toList();
         double[] cells = new double[rows * cols];
+        double[] balanced = new double[cells.length];
+        parts.stream()
+                .flatMap(part -> part.balances.stream())
+                .map(sizes -> Cellwise.repeat(sizes, rows, cols).values())
+                .forEach(sizes -> Arrays.setAll(balanced, cell -> balanced[cell] + sizes[cell]));
         for (int cell = 0; cell < cells.length; cell++) {
             CompensatedSum sum = new CompensatedSum();
             int notFinite = 0;
@@ -132,7 +137,7 @@ public final class SplitTerms {
                         "Replace missing values, and take smaller steps."));
                 return;
             }
-            cells[cell] = rounded(rounding, sum.value(), terms);
+            cells[cell] = rounded(rounding, sum.value(), terms, balanced[cell]);
         }
         if (leavesOnlySmallTerms(values) || takesOffWhatItAdded(values)) {
             whole.refuse(new LarkspurException(
@@ -144,9 +149,20 @@ public final class SplitTerms {
         whole.supply(new Matrix(rows, cols, cells));
     }
 
-    /** A sum of aggregates under a run's rounding. Equal ones are perturbed alike, though their rows need not have been equal. */
-    public static double rounded(Rounding rounding, double sum, double[] terms) {
-        double mass = Arrays.stream(terms).map(Math::abs).sum();
+    /** If the demand is one of the terms, notes the size of the whole numbers that have balanced in each of its cells. */
+    public static void noteBalances(Demand demand, Matrix sizes) {
+        if (demand instanceof Part part) {
+            part.balances = Optional.of(sizes);
+        }
+    }
+
+    /**
+     * A sum of aggregates under a run's rounding. Equal ones are perturbed alike, though their rows need not have been equal.
+     *
+     * @param balanced the size of the whole numbers that have cancelled within the terms
+     */
+    public static double rounded(Rounding rounding, double sum, double[] terms, double balanced) {
+        double mass = balanced + Arrays.stream(terms).map(Math::abs).sum();
         return areExact(terms) || !SafeRange.cancels(sum, mass) ? sum : rounding.disturb(sum, mass);
     }
 
@@ -183,6 +199,7 @@ public final class SplitTerms {
         private final Fragment fragment;
         private final double sign;
         private Optional<Matrix> value = Optional.empty();
+        private Optional<Matrix> balances = Optional.empty();
 
         Part(Fragment fragment, double sign) {
             this.fragment = fragment;

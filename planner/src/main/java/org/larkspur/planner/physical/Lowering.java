@@ -38,7 +38,7 @@ public final class Lowering {
     final RowMemo<RowTraits> traits = RowTraits.memo();
     final RewriteRules rules;
     private final Rounding rounding;
-    private final HoistGram hoistGram;
+    final HoistGram hoistGram;
     private final SeparateSites separateSites;
 
     public Lowering(SiteGroups groups) {

@@ -1,7 +1,9 @@
 package org.larkspur.planner.physical;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -114,8 +116,18 @@ public sealed interface PlanNode {
      */
     record Assemble(List<Combine> inputs, Function<List<Matrix>, Matrix> layout, boolean reorders) implements Central {}
 
-    /** Works a linear aggregate out from tables. The blocks of its patches come from the sites' products instead. */
-    record Contract(Bilinear bilinear, List<Table> tables, List<Patch> patches, List<Combine> products)
+    /**
+     * Works a linear aggregate out from tables. The blocks of its patches come from the sites' products instead.
+     *
+     * @param premisesOfZeros confirmed only if the value has a zero that the script scales up. Empty if the run has given them
+     *     up, and such a zero must be taken from the rows
+     */
+    record Contract(
+            Bilinear bilinear,
+            List<Table> tables,
+            List<Patch> patches,
+            List<Combine> products,
+            Supplier<Optional<List<Premise>>> premisesOfZeros)
             implements Central {
         @Override
         public List<PlanNode> inputs() {

@@ -67,7 +67,7 @@ public final class Router {
 
     private PlanNode atCentre(Aggregate aggregate, GramDecision decision) {
         Bilinear bilinear = aggregate.bilinear().orElseThrow();
-        Contract contract = new Contract(bilinear, tables(bilinear.needs(), decision), List.of(), List.of());
+        Contract contract = contract(aggregate, tables(bilinear.needs(), decision), List.of(), List.of());
         if (!aggregate.allows(GramPlace.SCAN)) {
             return new Guard(Risk.JOINED_TABLES, contract, failure -> patched(aggregate, contract, failure));
         }
@@ -89,7 +89,7 @@ public final class Router {
         patches.reversed().forEach(patch -> tables.remove(patch.block()));
         List<Combine> products =
                 patches.stream().map(patch -> combine(pass(patch.fragment()))).toList();
-        return underPremisesOf(patches, aggregate, new Contract(whole.bilinear(), tables, patches, products))
+        return underPremisesOf(patches, aggregate, contract(aggregate, tables, patches, products))
                 .orElseGet(() -> new Refuse(failure.reason()));
     }
 
@@ -107,8 +107,27 @@ public final class Router {
                         split.products().get(i).fragment(), split.kept().get(i)))
                 .toList();
         List<Table> tables = tables(split.tables(), GramDecision.at(GramPlace.CENTRE));
-        Contract contract = new Contract(aggregate.bilinear().orElseThrow(), tables, split.products(), products);
+        Contract contract = contract(aggregate, tables, split.products(), products);
         return new Guard(Risk.SPLIT_TABLES, contract, _ -> scan(aggregate));
+    }
+
+    private Contract contract(Aggregate aggregate, List<Table> tables, List<Patch> patches, List<Combine> products) {
+        return new Contract(
+                aggregate.bilinear().orElseThrow(), tables, patches, products, () -> premisesOfZeros(aggregate));
+    }
+
+    /** Across sites there is no other way to compute the aggregate, so there they are never given up. */
+    private Optional<List<Premise>> premisesOfZeros(Aggregate aggregate) {
+        if (!stages.contains(Stage.LOGICAL) && aggregate.allows(GramPlace.SCAN)) {
+            return Optional.empty();
+        }
+        List<Premise> premises = new ArrayList<>();
+        for (Coverage need : aggregate.needs()) {
+            for (Bound bound : lowering.hoistGram.premisesOfZeros(need)) {
+                assume(Stage.LOGICAL, bound, need.key().cohort(), aggregate, premises);
+            }
+        }
+        return Optional.of(premises);
     }
 
     /** Empty if the patches have premises, and the run has given those up. */
