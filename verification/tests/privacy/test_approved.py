@@ -28,6 +28,13 @@ cells = cbind(serial %% 3, serial %% 4, serial %% 5) / $unit
 points = round(seq(1, 3) * mean(serial > 0))
 write(sum(rowSums(cells) > $cut) + sum(abs(cells) %*% points > $cut), "passed")
 """
+
+# The two columns share no row, and their product is scaled up.
+SCALED_ZERO = """
+odd = read("people")[, 9] %% 2
+A = cbind(odd, 1 - odd) * 3
+write(t(A) %*% A, "gram")
+"""
 LENDERS = {"large": 8000, "small": 4000}
 
 PLANS = [{}, {"loops": "predict"}, {"gram": "scan", "rows": "keep"}, {"gram": "sites", "rows": "fuse"}, {"planner": "naive"}]
@@ -86,6 +93,13 @@ def test_the_twins_of_an_approved_sum_with_whole_weights_are_admitted(open_clust
     ids = {whole.job["id"], clear.job["id"], tied.job["id"]}
     for site in open_cluster.sites:
         assert not [line for line in open_cluster.boundary_log(site) if line["job"] in ids and line["what"] == "NOT_ADMITTED"]
+
+
+def test_the_count_that_confirms_a_scaled_zero_is_admitted(open_cluster, tmp_path):
+    with admitting_only(open_cluster, approve_all(open_cluster, [(SCALED_ZERO, {})], tmp_path)):
+        outcome = expect.completes(open_cluster.run(SCALED_ZERO, {}, force={"gram": "centre"}))
+    for site in open_cluster.sites:
+        assert not [line for line in open_cluster.boundary_log(site) if line["job"] == outcome.job["id"] and line["what"] == "NOT_ADMITTED"]
 
 
 @pytest.fixture(scope="module")

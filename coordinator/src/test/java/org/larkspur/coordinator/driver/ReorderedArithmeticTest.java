@@ -210,6 +210,7 @@ class ReorderedArithmeticTest {
                 "sum(huge + z)",
                 "mean(z - huge)",
                 "sum(opposed + z)",
+                "t(read('once')) %*% (read('uneven') + z)",
                 "sum(cbind(huge, z))",
                 "sum(huge + sigmoid(cbind(z, z) %*% matrix(0.3, 2, 1)))",
                 "sum(cbind(huge, z) %*% matrix('1 0.3', 2, 1))"
@@ -235,6 +236,8 @@ class ReorderedArithmeticTest {
         consortium.tellsBalances = true;
         consortium
                 .atLenders("huge", table(1, (row, _) -> row % 2 == 0 ? 1e10 : -1e10))
+                .atLenders("uneven", table(1, (row, _) -> row % 2 == 0 ? 2e10 : -1e10))
+                .atLenders("once", table(1, (row, _) -> 1 + row % 2))
                 .atLenders("opposed", table(1, (row, _) -> row < ROWS / 2 ? 1e10 : -1e10));
         return withPartner() + "huge = read('huge'); opposed = read('opposed')\n";
     }

@@ -60,7 +60,7 @@ public final class Bilinear {
                             && lefts[part == Part.WHOLE ? i / right.length : i] * rights[i % right.length] > 1);
         }
 
-        /** With no weight, a constant line meets a plain sum, in which no product can have vanished. */
+        /** Zero for a constant line without a weight, which meets only a plain sum. */
         private double[] scalesOf(LinearColumn[] lines, boolean first, Optional<GramTable> table) {
             double[] levels =
                     table.map(found -> found.levelsUnderWeight(lines, first)).orElseGet(() -> new double[lines.length]);
@@ -242,6 +242,7 @@ public final class Bilinear {
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
+        balances = new double[cells.length];
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
@@ -249,8 +250,7 @@ public final class Bilinear {
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
-                int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
-                int at = part == Part.WHOLE ? whole : i % cells.length;
+                int at = cellOf(block, i, j);
                 cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
                 inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
             };
@@ -259,7 +259,11 @@ public final class Bilinear {
                 continue;
             }
             GramTable table = unpatched.next();
-            table.contract(first, block.second(), part != Part.WHOLE, sink);
+            table.contract(
+                    first,
+                    block.second(),
+                    part != Part.WHOLE,
+                    rounding.isExact() ? sink : notingZeros(block, table, sink));
             if (!rounding.isExact()) {
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
@@ -278,14 +282,13 @@ public final class Bilinear {
         }
         double[] lefts = leftSizes.ofEachColumn();
         double[] rights = rightSizes.ofEachColumn();
-        balances = new double[cells.length];
         for (int i = 0; i < cells.length; i++) {
             double excess = switch (part) {
                 case WHOLE -> lefts[i / rightCols] + rights[i % rightCols];
                 case DIAGONAL -> lefts[i] + rights[i];
                 case TRACE -> leftSizes.ofAllColumns() + rightSizes.ofAllColumns();
             };
-            balances[i] = switch (part) {
+            balances[i] += switch (part) {
                 case WHOLE -> leftSizes.hiddenByBalance(i / rightCols, rightSizes, i % rightCols);
                 case DIAGONAL -> leftSizes.hiddenByBalance(i, rightSizes, i);
                 case TRACE ->
@@ -298,6 +301,25 @@ public final class Bilinear {
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
         return cells;
+    }
+
+    private int cellOf(Block block, int first, int second) {
+        return switch (part) {
+            case WHOLE -> block.swapped ? second * rightCols + first : first * rightCols + second;
+            case DIAGONAL -> first;
+            case TRACE -> 0;
+        };
+    }
+
+    /** Sites tell no size for a product that is exactly zero. Its terms may have balanced, so its columns' means stand in. */
+    private GramTable.CellSink notingZeros(Block block, GramTable table, GramTable.CellSink sink) {
+        RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
+        RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
+        return (i, j, value, pivots, fractional) -> {
+            double size = value == 0 ? firsts[i].added() * seconds[j].added() * table.rootOfWeight() : 0;
+            balances[cellOf(block, i, j)] += Double.isFinite(size) ? size : 0;
+            sink.add(i, j, value, pivots, fractional);
+        };
     }
 
     /** A script may rely on X'X being symmetric to the last bit. */

@@ -174,12 +174,17 @@ public final class GramTable {
                 // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
                 double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
                 spread += Math.abs(line.coef()[e] * deviation);
-                double ofSigns = beyondPivot == 0 && isBalanced(at, first) ? Math.sqrt(Math.abs(weight)) : 0;
+                double ofSigns = beyondPivot == 0 && isBalanced(at, first) ? rootOfWeight() : 0;
                 balanced += Math.abs(line.coef()[e]) * Math.max(ofSigns, toldBalance(at, first));
             }
             sizes[i] = new RowSizes.Size(added, mean, spread, balanced);
         }
         return sizes;
+    }
+
+    /** Terms of random signs add up to so many times the size of one. */
+    double rootOfWeight() {
+        return Math.sqrt(Math.abs(cells[cells.length - 1]));
     }
 
     private double toldBalance(int at, boolean first) {

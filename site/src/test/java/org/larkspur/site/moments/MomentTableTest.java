@@ -94,6 +94,18 @@ class MomentTableTest {
     }
 
     @Test
+    void aColumnThatAddsUpToZeroTellsItsSize() {
+        try (var site = new MomentSite(folder, columns(ROWS, row -> row % 2 == 0 ? 1e10 : -1e10, _ -> 0))) {
+            MomentTable table = site.table(new Fragment.Moments(ALL, site.x(), RowExpr.ONE, RowExpr.ONE));
+
+            double[] sizes = table.sizes().orElseThrow().values();
+            assertThat(sizes[0] * sizes[sizes.length - 1] / (1e10 * Math.sqrt(ROWS)))
+                    .isBetween(0.5, 2.0);
+            assertThat(sizes[1]).isZero();
+        }
+    }
+
+    @Test
     void aFaultyColumnIsWithheldWholeAndAlone() {
         MomentTable table = gramOf(columns(
                 ROWS,
