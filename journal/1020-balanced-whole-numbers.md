@@ -6,8 +6,9 @@
 
 **Fix.** `Total` keeps the size of each whole sum that has cancelled, and perturbed runs get it with the reply. `Bilinear`, `SplitTerms` and a sum of all cells
 disturb their result by it, unless that is whole too. So `sum(a) + sum(z)` still completes. `MomentSizes` also tells the size of a column whose own sum is zero.
+Two such tables can differ in nothing but their sizes, so `SentTables` no longer confirms one for the other.
 
-**Tests.** `ReorderedArithmeticTest.aBalancedTermOfWholeNumbersRoundsThePartners`, and `MomentTableTest.aColumnThatAddsUpToZeroTellsItsSize`.
+**Tests.** `ReorderedArithmeticTest.aBalancedTermOfWholeNumbersRoundsThePartners`, `SentTablesTest`, and `MomentTableTest.aColumnThatAddsUpToZeroTellsItsSize`.
 
 **Cost.** Such scripts are refused, since no site can round the rows as they do. There is no new question. A site tells the exponent of a spread in one more case, as it did for a
 plain sum of the same column. A stored reply has a new optional field.

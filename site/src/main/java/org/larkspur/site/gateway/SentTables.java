@@ -22,10 +22,11 @@ final class SentTables {
 
     /** A matrix remembers its hash, so a table that comes out of the cache again is not read again. */
     static Lineage contentOf(MomentTable table) {
-        return Lineage.of("table of moments")
+        Lineage.Builder content = Lineage.of("table of moments")
                 .add(table.leftPivot().lineage())
                 .add(table.rightPivot().lineage())
-                .add(table.cells().lineage())
-                .build();
+                .add(table.cells().lineage());
+        table.sizes().ifPresent(sizes -> content.add(sizes.lineage()));
+        return content.build();
     }
 }
