@@ -51,6 +51,23 @@ public final class Bilinear {
         LinearColumn[] second() {
             return swapped ? left : right;
         }
+
+        boolean scalesUpAZero(double[] cells, Part part, Optional<GramTable> table) {
+            double[] lefts = scalesOf(left, !swapped, table);
+            double[] rights = scalesOf(right, swapped, table);
+            return IntStream.range(0, part == Part.WHOLE ? cells.length : left.length)
+                    .anyMatch(i -> cells[i % cells.length] == 0
+                            && lefts[part == Part.WHOLE ? i / right.length : i] * rights[i % right.length] > 1);
+        }
+
+        /** Zero for a constant line without a weight, which meets only a plain sum. */
+        private double[] scalesOf(LinearColumn[] lines, boolean first, Optional<GramTable> table) {
+            double[] levels =
+                    table.map(found -> found.levelsUnderWeight(lines, first)).orElseGet(() -> new double[lines.length]);
+            return IntStream.range(0, lines.length)
+                    .mapToDouble(i -> Math.max(lines[i].slopes(), levels[i]))
+                    .toArray();
+        }
     }
 
     private final List<Block> blocks = new ArrayList<>();
@@ -60,6 +77,7 @@ public final class Bilinear {
     private final int leftCols;
     private final int rightCols;
     private Rounding rounding = Rounding.NONE;
+    private double[] balances = {};
 
     Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
         this.part = part;
@@ -182,10 +200,34 @@ public final class Bilinear {
                 return Optional.empty();
             }
         }
-        return Optional.of(
-                part == Part.WHOLE
-                        ? new Matrix(leftCols, rightCols, symmetric ? mirrored(cells) : cells)
-                        : Matrix.row(cells));
+        return Optional.of(shaped(symmetric ? mirrored(cells) : cells));
+    }
+
+    private Matrix shaped(double[] cells) {
+        return part == Part.WHOLE ? new Matrix(leftCols, rightCols, cells) : Matrix.row(cells);
+    }
+
+    /** For each cell of the value last evaluated, the size of the whole numbers that have balanced in it. */
+    public Matrix balances() {
+        return shaped(balances);
+    }
+
+    /**
+     * Whether a zero in the value may stand for products that underflowed at the sites, while the script scaled them up first.
+     *
+     * @param tables as given to {@link #evaluate}
+     */
+    public boolean scalesUpAZero(Matrix value, List<GramTable> tables, List<Patch> patches) {
+        double[] cells = value.values();
+        if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
+            return false;
+        }
+        Iterator<GramTable> unpatched = tables.iterator();
+        List<Integer> patched = patches.stream().map(Patch::block).toList();
+        return IntStream.range(0, blocks.size())
+                .anyMatch(b -> blocks.get(b)
+                        .scalesUpAZero(
+                                cells, part, patched.contains(b) ? Optional.empty() : Optional.of(unpatched.next())));
     }
 
     /** The whole product, with NaN in the cells that rest on a withheld one. */
@@ -200,6 +242,7 @@ public final class Bilinear {
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
+        balances = new double[cells.length];
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
@@ -207,8 +250,7 @@ public final class Bilinear {
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
-                int whole = block.swapped ? j * rightCols + i : i * rightCols + j;
-                int at = part == Part.WHOLE ? whole : i % cells.length;
+                int at = cellOf(block, i, j);
                 cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
                 inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
             };
@@ -217,7 +259,11 @@ public final class Bilinear {
                 continue;
             }
             GramTable table = unpatched.next();
-            table.contract(first, block.second(), part != Part.WHOLE, sink);
+            table.contract(
+                    first,
+                    block.second(),
+                    part != Part.WHOLE,
+                    rounding.isExact() ? sink : notingZeros(block, table, sink));
             if (!rounding.isExact()) {
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
@@ -242,7 +288,7 @@ public final class Bilinear {
                 case DIAGONAL -> lefts[i] + rights[i];
                 case TRACE -> leftSizes.ofAllColumns() + rightSizes.ofAllColumns();
             };
-            double hidden = switch (part) {
+            balances[i] += switch (part) {
                 case WHOLE -> leftSizes.hiddenByBalance(i / rightCols, rightSizes, i % rightCols);
                 case DIAGONAL -> leftSizes.hiddenByBalance(i, rightSizes, i);
                 case TRACE ->
@@ -250,11 +296,30 @@ public final class Bilinear {
                             .mapToDouble(col -> leftSizes.hiddenByBalance(col, rightSizes, col))
                             .sum();
             };
-            inexact[i] += excess * Math.abs(cells[i]) + (cells[i] == Math.rint(cells[i]) ? 0 : hidden);
+            inexact[i] += excess * Math.abs(cells[i]) + (cells[i] == Math.rint(cells[i]) ? 0 : balances[i]);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
         return cells;
+    }
+
+    private int cellOf(Block block, int first, int second) {
+        return switch (part) {
+            case WHOLE -> block.swapped ? second * rightCols + first : first * rightCols + second;
+            case DIAGONAL -> first;
+            case TRACE -> 0;
+        };
+    }
+
+    /** Sites tell no size for a product that is exactly zero. Its terms may have balanced, so its columns' means stand in. */
+    private GramTable.CellSink notingZeros(Block block, GramTable table, GramTable.CellSink sink) {
+        RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
+        RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
+        return (i, j, value, pivots, fractional) -> {
+            double size = value == 0 ? firsts[i].added() * seconds[j].added() * table.rootOfWeight() : 0;
+            balances[cellOf(block, i, j)] += Double.isFinite(size) ? size : 0;
+            sink.add(i, j, value, pivots, fractional);
+        };
     }
 
     /** A script may rely on X'X being symmetric to the last bit. */
