@@ -23,6 +23,7 @@ final class PeerOutage {
 
     private final AwakeClock clock;
     private long since;
+    private boolean hasBeenTried;
     private OptionalLong lastFailure = OptionalLong.empty();
     private OptionalLong givenUp = OptionalLong.empty();
     private Optional<Object> prober = Optional.empty();
@@ -66,6 +67,7 @@ final class PeerOutage {
 
     /** A try has run to its end. */
     synchronized void end() {
+        hasBeenTried = true;
         lastFailure = OptionalLong.empty();
         since = clock.nanos();
     }
@@ -80,11 +82,25 @@ final class PeerOutage {
         boolean goesOn = lasts();
         failed(goesOn ? since : Math.max(begun, clock.nanos() - TO_CONNECT.toNanos()));
         if (goesOn && begun - since >= LONGEST.toNanos()) {
-            givenUp = lastFailure;
+            // The link may have healed since this try dialled, so it says nothing to whoever came later.
+            givenUp = OptionalLong.of(begun);
+        }
+    }
+
+    /**
+     * The same, with what both sites say of the outage. A leader's first try takes their word for the time before it led, but
+     * never decides alone.
+     */
+    synchronized void couldNotConnect(long begun, Duration apart) {
+        boolean first = !hasBeenTried;
+        couldNotConnect(begun);
+        if (first) {
+            since = Math.min(since, clock.nanos() - apart.toNanos());
         }
     }
 
     private void failed(long apartSince) {
+        hasBeenTried = true;
         if (!lasts()) {
             // An earlier outage's probe may still be streaming.
             prober = Optional.empty();
