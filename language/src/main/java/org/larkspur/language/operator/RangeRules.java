@@ -150,8 +150,8 @@ public final class RangeRules {
     }
 
     /** Of values and shares. A share that was rounded may pick another rank. */
-    public static Supplier<Matrix> quantiles(Supplier<Matrix> recipe) {
-        return ruled("quantile", recipe, step -> {
+    public static Supplier<Matrix> quantiles(String name, Supplier<Matrix> recipe) {
+        return ruled(name, recipe, step -> {
             RangedMatrix ranges =
                     widened(RangeRule.MONOTONE.of(step), 0, _ -> !step.input(1).isExact());
             if (ranges.isExact() || !step.input(1).isExact()) {
@@ -170,8 +170,9 @@ public final class RangeRules {
         });
     }
 
-    public static Supplier<Matrix> distribution(String name, Supplier<Matrix> recipe) {
-        return ruled(name, recipe, step -> widened(RangeRule.MONOTONE.of(step), DISTRIBUTION, Range::isNoise));
+    /** @param operator the function with all its parameters */
+    public static Supplier<Matrix> distribution(Object operator, Supplier<Matrix> recipe) {
+        return ruled(operator, recipe, step -> widened(RangeRule.MONOTONE.of(step), DISTRIBUTION, Range::isNoise));
     }
 
     /** Down each column. Every engine goes in the same order. */
