@@ -430,3 +430,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0972](0972-tries-of-a-job-that-kills-leaders.md) | The tries of a job that kills leaders |
 | [0980](0980-a-loop-that-a-member-keeps-turning.md) | A loop that a member keeps turning |
 | [0981](0981-what-the-rule-on-negligible-rows-refuses.md) | What the rule on negligible rows refuses |
+| [0990](0990-false-proofs.md) | The ranges proved results that rounding decides (R7) |
+| [0991](0991-a-mean-of-zero.md) | A normal distribution with the mean of residuals was refused (R7) |
+| [0992](0992-one-refusal-hid-another.md) | One site's refusal hid another's failed check of ranges (R7) |
