@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.testing.KnownIssue;
 
 /** What no number of perturbed runs is sure to see: a jump, a pole, an edge or a clamp within rounding of a value. */
 class RangesTest {
@@ -84,6 +86,13 @@ class RangesTest {
     @Test
     void aNormalDistributionMayHaveAMeanOfZero() throws InterruptedException {
         on(0).assertRight("r = x - mean(x); B = pnorm(1.5, mean = mean(r), sd = sd(r)) + qnorm(0.99, mean(r), sd(r))");
+    }
+
+    @Test
+    @KnownIssue("R7: a parameter that may be zero is refused, though the result hardly depends on it")
+    void aBoundOfRandomNumbersMayBeZeroButForRounding() {
+        String script = "r = x - mean(x); B = rand(rows = 3, cols = 1, min = mean(r), max = 1, seed = 7)";
+        assertThatCode(() -> on(0).assertRight(script)).doesNotThrowAnyException();
     }
 
     /** The residual is then only rounding, but it is not zero in all its cells at once. */
