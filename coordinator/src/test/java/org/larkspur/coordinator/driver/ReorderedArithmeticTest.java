@@ -276,6 +276,27 @@ class ReorderedArithmeticTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t(A) %*% A", "solve(t(A) %*% A, t(A) %*% x)"})
+    void amountsOfDisjointLevelsCompleteBesideAPartnersColumn(String value) throws InterruptedException {
+        scripts.assertRight(withAmounts() + "A = cbind(read('levels') * amount, z); B = " + value);
+    }
+
+    @Test
+    void aLargeWeightDoesNotHideTinyTermsAcrossSites() {
+        scripts.assertFails(withAmounts() + """
+                a = ifelse(x > 0, 1e-175, X[, 2] > 0); b = ifelse(x > 0, 1e-175, X[, 2] < 0)
+                A = cbind(cbind(a, b) * (amount * 1e10), z); G = t(A) %*% A; B = G[1, 2] * 1e300
+                """, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    private String withAmounts() {
+        consortium
+                .atLenders("levels", table(3, (row, col) -> row % 3 == col ? 1 : 0))
+                .atLenders("amount", table(1, (_, _) -> 20_000 + random.nextInt(300_000)));
+        return withPartner() + "amount = read('amount')\n";
+    }
+
     @Test
     void aTrueZeroCostsARoundTripOnlyIfItIsScaledUp() throws InterruptedException {
         String script = withPartner() + "A = cbind(max(x, 0), min(x, 0), z) * %s; B = t(A) %%*%% A";

@@ -52,6 +52,12 @@ public final class Bilinear {
             return swapped ? left : right;
         }
 
+        /** Two columns and a weight of at most two factors, none of them tiny, cannot underflow in any order. */
+        boolean premisesSettleItsZeros() {
+            List<RowExpr> factors = Factors.of(needs.key().weight());
+            return factors.size() <= 2 && factors.stream().allMatch(RowExpr::variesByRow);
+        }
+
         boolean scalesUpAZero(double[] cells, Part part, Optional<GramTable> table) {
             double[] lefts = scalesOf(left, !swapped, table);
             double[] rights = scalesOf(right, swapped, table);
@@ -78,6 +84,7 @@ public final class Bilinear {
     private final int rightCols;
     private Rounding rounding = Rounding.NONE;
     private double[] balances = {};
+    private boolean believedAZero;
 
     Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
         this.part = part;
@@ -215,11 +222,13 @@ public final class Bilinear {
     /**
      * Whether a zero in the value may stand for products that underflowed at the sites, while the script scaled them up first.
      *
-     * @param tables as given to {@link #evaluate}
+     * @param tables as last given to {@link #evaluate}
      */
     public boolean scalesUpAZero(Matrix value, List<GramTable> tables, List<Patch> patches) {
         double[] cells = value.values();
-        if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
+        if (believedAZero) {
+            return true;
+        } else if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
             return false;
         }
         Iterator<GramTable> unpatched = tables.iterator();
@@ -232,7 +241,9 @@ public final class Bilinear {
 
     /** The whole product, with NaN in the cells that rest on a withheld one. */
     Matrix cellsWithGaps(List<GramTable> tables) {
-        return new Matrix(leftCols, rightCols, contract(tables, Map.of(), new double[leftCols], false));
+        double[] cells = contract(tables, Map.of(), new double[leftCols], false);
+        // No premise is confirmed for these cells.
+        return believedAZero ? Matrix.filled(leftCols, rightCols, Double.NaN) : new Matrix(leftCols, rightCols, cells);
     }
 
     /** @param squares receives what each sum of squares would be if its parts did not cancel */
@@ -243,6 +254,7 @@ public final class Bilinear {
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
         balances = new double[cells.length];
+        believedAZero = false;
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
@@ -269,8 +281,10 @@ public final class Bilinear {
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
                 rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
             }
-            if (table.mayHaveVanished(first, block.second(), part != Part.WHOLE)
-                    || (hasFallback && table.exposesRounding(first, block.second()))) {
+            boolean inDoubt = table.mayHaveVanished(first, block.second(), part != Part.WHOLE);
+            boolean believed = inDoubt && !hasFallback && block.premisesSettleItsZeros();
+            believedAZero |= believed;
+            if ((inDoubt && !believed) || (hasFallback && table.exposesRounding(first, block.second()))) {
                 Arrays.fill(cells, Double.NaN);
             }
             if (sumOfSquares

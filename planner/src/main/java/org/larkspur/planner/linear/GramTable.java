@@ -12,7 +12,7 @@ import org.larkspur.algebra.rows.RowExpr;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
-    /** A zero that is scaled up by more is not believed. Under a smaller scale it rests on a premise. */
+    /** A zero that is scaled up by more is taken from the rows if it can be. Any other rests on a premise, or is refused. */
     static final double LARGEST_HARMLESS_SCALE = 0x1p80;
 
     private final double[] cells;
