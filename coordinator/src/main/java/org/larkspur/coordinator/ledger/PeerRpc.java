@@ -45,6 +45,7 @@ final class PeerRpc implements RaftServerRpc {
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
+    private volatile boolean silent;
 
     PeerRpc(
             RaftServer server,
@@ -68,6 +69,11 @@ final class PeerRpc implements RaftServerRpc {
     /** How many batches of entries and chunks of snapshots followers have taken. */
     long deliveries() {
         return deliveries.get();
+    }
+
+    /** From now on every call to a peer fails, as if the links were cut. */
+    void fallSilent() {
+        silent = true;
     }
 
     void delivered() {
@@ -154,7 +160,10 @@ final class PeerRpc implements RaftServerRpc {
         return clientOf(envelope).call(call, request);
     }
 
-    private PeerClient clientOf(RaftRpcRequestProto envelope) {
+    private PeerClient clientOf(RaftRpcRequestProto envelope) throws IOException {
+        if (silent) {
+            throw new IOException("this coordinator is stopping");
+        }
         return clients.get(envelope.getReplyId().toStringUtf8());
     }
 

@@ -163,6 +163,10 @@ final class Replica implements Closeable {
 
     @Override
     public void close() throws IOException {
+        // Any part may wait for a stalled disk, and meanwhile heartbeats would keep the others from standing.
+        if (raft != null) {
+            rpc().fallSilent();
+        }
         while (!opened.isEmpty()) {
             opened.pop().close();
         }
@@ -263,7 +267,7 @@ final class Replica implements Closeable {
         return (PeerRpc) server.getServerRpc();
     }
 
-    private <T extends Closeable> T own(T resource) {
+    <T extends Closeable> T own(T resource) {
         opened.push(resource);
         return resource;
     }

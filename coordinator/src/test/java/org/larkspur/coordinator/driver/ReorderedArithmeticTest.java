@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
 import static org.larkspur.coordinator.driver.Scripts.table;
@@ -15,6 +16,7 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -288,6 +290,13 @@ class ReorderedArithmeticTest {
                 a = ifelse(x > 0, 1e-175, X[, 2] > 0); b = ifelse(x > 0, 1e-175, X[, 2] < 0)
                 A = cbind(cbind(a, b) * (amount * 1e10), z); G = t(A) %*% A; B = G[1, 2] * 1e300
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue("R10: a large term that is truly zero is taken for one that has balanced")
+    void aTrueZeroDoesNotDisturbASmallTermBesideIt() {
+        String script = withAmounts() + "D = read('levels'); B = t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)";
+        assertThatCode(() -> scripts.assertRight(script)).doesNotThrowAnyException();
     }
 
     private String withAmounts() {

@@ -7,6 +7,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Scheduler;
+import org.larkspur.testing.KnownIssue;
 
 /** When two sites that lose each other are given up. */
 class PeerOutageTest {
@@ -40,6 +41,19 @@ class PeerOutageTest {
         outage.brokeOff(Duration.ofSeconds(60));
 
         assertThat(secondsUntilGivenUp()).isBetween(60L, 69L);
+    }
+
+    @Test
+    @KnownIssue("H14: an outage is dated from the last keep-alive, which may be 5 s before the link broke")
+    void aLinkThatHealsAfter118SecondsIsNotGivenUp() {
+        pass(Duration.ofSeconds(30));
+        long broke = now;
+        outage.brokeOff(Duration.ofSeconds(4));
+        while (now - broke < Duration.ofSeconds(118).toNanos()) {
+            failToConnect();
+        }
+
+        assertThat(outage.wasGivenUpSince(broke)).isFalse();
     }
 
     @Test
