@@ -20,7 +20,7 @@ No answer was wrong, and no job, result or log line was lost. Two new bugs were 
 | Disks stall: a partner's for 145 s, a lender's for 15 s and the leader's for 42 s | 8808 | 242 | 136, 1.1e-14 | **failed**: the leader was not replaced |
 | Mixed faults, with a lone coordinator | 8809 | 284 | 209, 1.3e-14 | held |
 | 18,000 connections of strangers and 4,200 unread requests; a leader and a lender killed | 8810 | 142 | 105, 4.9e-15 | **failed**, by the checker's own mistake. Bystanders' short jobs took 1.3 s at the median, and 26 s at worst |
-| The masked joins of 8802 at `ce7a95f0`, which has the fix, with half the long jobs | 8811 | 399 | 230, 2.7e-14 | held, with the first failure 119.5 s into the outage. The healing was not timed to meet a probe |
+| The masked joins of 8802 at `ce7a95f0`, which has the fix, with half the long jobs | 8811 | 399 | 230, 2.7e-14 | held only within the 1 s that this check allowed: the first job failed 119.5 s into the outage, where 120 s are promised, and the cause was not traced. The healing was not timed to meet a probe |
 
 ## A leader whose disk stalls is not replaced
 
