@@ -1,7 +1,7 @@
 package org.larkspur.coordinator.driver;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
