@@ -433,3 +433,13 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [0990](0990-false-proofs.md) | The ranges proved results that rounding decides (R7) |
 | [0991](0991-a-mean-of-zero.md) | A normal distribution with the mean of residuals was refused (R7) |
 | [0992](0992-one-refusal-hid-another.md) | One site's refusal hid another's failed check of ranges (R7) |
+| [1000](1000-a-second-check.md) | A second check |
+| [1010](1010-later-builds-give-way.md) | Later builds give way to one that waits for memory |
+| [1011](1011-a-pairs-outage-outlasts-its-leader.md) | A pair's outage is timed across leaders |
+| [1012](1012-a-stuck-site-ends-its-try.md) | A site that is stuck ends its own try |
+| [1013](1013-jobs-that-came-after-a-link-healed.md) | Jobs that came after a link had healed |
+| [1020](1020-balanced-whole-numbers.md) | Whole numbers that balance (R10) |
+| [1021](1021-a-zero-that-is-scaled-up.md) | A zero that is scaled up (R9) |
+| [1022](1022-one-extreme-constant-across-sites.md) | One extreme constant across sites |
+| [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
+| [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
