@@ -443,3 +443,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1022](1022-one-extreme-constant-across-sites.md) | One extreme constant across sites |
 | [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
 | [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
+| [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
