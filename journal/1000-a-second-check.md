@@ -50,6 +50,10 @@ The fullest site had 313 MiB, and the largest compilation took 23 MiB. No later 
 In run 8802 it took the outlines that two sites send each other for 598 stamps that two coordinators had used. The same record was judged again without them.
 In run 8810 it asked for a job as another analyst, who happened to be the slow reader, and got a rightful 429 where it expected 404.
 
+## After the last fixes
+
+Another reader made two more runs at `430a7e28`, and both held: mixed faults (seed 8821, 276 jobs, worst error 1.6e-14), and eleven coordinators killed under loops that carry a vector (seed 8822, 257 jobs, 2.5e-15).
+
 ## Not reached
 
 A link between sites that goes silent without a reset, a change of leader while such a link is down, a change of policy during a masked build, and secret counts.
