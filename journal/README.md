@@ -444,3 +444,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
 | [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
 | [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |

@@ -85,18 +85,32 @@ def test_a_request_id_gives_each_analyst_one_job(small):
     assert len(set(ids[:7])) == 1 and ids[7] != ids[0]
 
 
-def test_a_running_job_shows_live_stats_and_can_be_cancelled(api):
+@pytest.fixture
+def long_job(api):
+    """Cancelled whatever its test does, since the tests that follow count the cluster's scans and bytes."""
     job_id = api.submit(LONG, {}, force={"loops": "step"}).body["id"]
-    seen = eventually(lambda: api.job(job_id)["stats"]["round_trips"], 60, "a first round trip")
-    started = time.monotonic()
-    waited = api.job(job_id, wait=1)
-    assert time.monotonic() - started >= 0.9
-    assert waited["state"] == "RUNNING" and waited["stats"]["round_trips"] > seen
+    yield job_id
+    api.request("DELETE", f"/v1/jobs/{job_id}")
+    api.wait(job_id, 60)
 
-    assert api.request("DELETE", f"/v1/jobs/{job_id}").status in (200, 202, 204)
-    ended = api.wait(job_id, 30)
+
+def test_a_running_job_shows_live_stats_and_can_be_cancelled(api, long_job):
+    def round_trips_while_running(**options):
+        job = api.job(long_job, **options)
+        assert job["state"] == "RUNNING"
+        return job["stats"]["round_trips"]
+
+    seen = eventually(lambda: api.job(long_job)["stats"]["round_trips"], 60, "a first round trip")
+    started = time.monotonic()
+    round_trips_while_running(wait=1)
+    assert time.monotonic() - started >= 0.9
+    # Nothing promises a round trip in any one second.
+    eventually(lambda: round_trips_while_running(wait=1) > seen, 60, "a further round trip")
+
+    assert api.request("DELETE", f"/v1/jobs/{long_job}").status in (200, 202, 204)
+    ended = api.wait(long_job, 30)
     assert (ended["state"], ended["error"]["code"]) == ("FAILED", "CANCELLED")
-    assert api.request("GET", f"/v1/jobs/{job_id}/outputs/w").status >= 400
+    assert api.request("GET", f"/v1/jobs/{long_job}/outputs/w").status >= 400
 
 
 def test_cancelling_a_completed_job_leaves_its_result(api):
