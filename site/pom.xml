@@ -63,5 +63,10 @@
       <artifactId>logback-classic</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

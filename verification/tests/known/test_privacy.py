@@ -26,28 +26,46 @@ def test_no_salary_can_be_read_from_column_sums(shared):
     assert sum(read) == 0, f"{sum(read)} salaries were read to the cent"
 
 
-@known_issue("S5: moving a mean that an approval leaves open gives the sum over the few rows that two groups share")
-def test_a_member_cannot_read_the_row_that_two_groups_share(start, tmp_path):
+@known_issue("S5: moving the weights of a least-squares fit gives the cells of X'X that the gate withholds")
+def test_a_member_cannot_read_the_row_that_two_columns_share(start, tmp_path):
     script = """
-    loans = read("loans"); salary = loans[, 1]; renting = loans[, 2]; retired = loans[, 3]
-    write(mean(retired), "mean"); write(sum(renting * salary * (retired - mean(retired))), "sum")
+    loans = read("loans"); weights = t(colMeans(loans))
+    write(weights[2, 1], "weight"); write(t(loans[, 1]) %*% (loans %*% weights), "product")
     """
     row = np.arange(2000)
-    north = np.column_stack([tables.SALARY[:2000], row <= 900, row >= 900])
+    north = np.column_stack([tables.SALARY[:2000] * (row <= 900), row >= 900])
     write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(row), north)
     for folder, retired in (tmp_path / "data" / "south", 200), (tmp_path / "next", 1800):
-        south = np.column_stack([tables.SALARY[2000:], np.zeros(2000), row < retired])
-        write_csv(folder / "loans.csv", key_of(2000 + row), south)
+        write_csv(folder / "loans.csv", key_of(2000 + row), np.column_stack([np.zeros(2000), row < retired]))
     cluster = start()
 
-    def mean_and_sum():
+    def weight_and_product():
         outputs = expect.completes(cluster.run(script, {}, timeout=60)).outputs
-        return outputs["mean"].item(), outputs["sum"].item()
+        return outputs["weight"].item(), outputs["product"].item()
 
     with admitting_only(cluster, approve_all(cluster, [(script, {})], tmp_path)):
-        before = mean_and_sum()
+        before = weight_and_product()
         cluster.command("publish", "south", tmp_path / "next")
-        after = mean_and_sum()
+        after = weight_and_product()
 
-    _, at_zero = np.polyfit(*zip(before, after, strict=True), 1)
-    assert abs(at_zero - tables.SALARY[900]) > 0.01, "south has read a salary of north's"
+    slope = (after[1] - before[1]) / (after[0] - before[0])
+    assert abs(slope - tables.SALARY[900]) > 1, "south has read a salary of north's"
+
+
+@known_issue("S5: a row on an approved script's threshold shows in the estimated error")
+def test_a_member_cannot_read_the_row_that_lies_on_a_threshold(start, tmp_path):
+    """The drift is rounded in the output's units. South makes it so small a share of the total that it is stated in full."""
+    script = 'loans = read("loans"); write(sum(loans[, 1] * (loans[, 2:4] %*% (seq(1, 3) / 10) > 0.6)), "sum")'
+    row = np.arange(2000)
+    points = np.repeat(10.0 * (row[:, None] % 2), 3, axis=1)
+    points[7] = 1
+    write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(row), np.column_stack([tables.SALARY[:2000], points]))
+    south = np.column_stack([tables.SALARY[2000:] * 1e8, np.full((2000, 3), 10.0)])
+    write_csv(tmp_path / "data" / "south" / "loans.csv", key_of(2000 + row), south)
+    cluster = start()
+
+    with admitting_only(cluster, approve_all(cluster, [(script, {})], tmp_path)):
+        outcome = cluster.run(script, {}, timeout=60)
+
+    read = outcome.job["estimated_error"]["sum"] / 30 * outcome.outputs["sum"].item() if outcome.completed else 0
+    assert abs(read / tables.SALARY[7] - 1) > 0.01, "south has read a salary of north's"

@@ -65,6 +65,20 @@ def test_a_threshold_that_other_members_can_move_is_approved_only_knowingly(open
         expect.completes(open_cluster.run(script.read_text(), {}))
 
 
+@pytest.mark.parametrize(
+    ("body", "hazard"),
+    [
+        ('write(sum(a * X[, 1] * (b - mean(b))), "sum")', "a sum that mixes several columns"),
+        ('if (mean(b) > 0.5) { a = X[, 9] <= 901 }; write(sum(a * X[, 1]), "sum")', "the choice of an aggregate"),
+    ],
+)
+def test_what_shows_a_member_the_rows_between_two_groups_is_approved_only_knowingly(open_cluster, tmp_path, body, hazard):
+    script, approval = tmp_path / "groups.dml", tmp_path / "groups.json"
+    script.write_text('X = read("people"); a = X[, 9] <= 900; b = X[, 9] >= 900\n' + body)
+    refusal = larkspur("approve", "--dir", open_cluster.folder, script, "--out", approval, check=False)
+    assert refusal.returncode == 1 and f"{hazard} for line 2" in refusal.stderr and not approval.exists()
+
+
 def test_an_approval_binds_the_seed_of_a_fold(open_cluster, tmp_path):
     script = 'X = read("people"); write(sum(X[, 1] * (fold(5, $seed) == 1)), "s")'
     with admitting_only(open_cluster, approve_all(open_cluster, [(script, {"seed": 7})], tmp_path)):

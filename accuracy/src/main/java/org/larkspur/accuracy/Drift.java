@@ -16,6 +16,9 @@ final class Drift {
     /** Where a long loop amplifies errors, a few roundings decide its drift, and their luck does not average out. */
     private static final double MARGIN_IF_AMPLIFIED = 300;
 
+    /** The default tolerance. Estimates within it are stated as they are. */
+    private static final double PLAIN_ROUNDING = 1e-9;
+
     private static final String HINT =
             "Iterate to convergence, standardize or regularize, take a smaller step, or accept more with 'tolerance'.";
 
@@ -42,10 +45,11 @@ final class Drift {
         double margin = amplifies ? MARGIN_IF_AMPLIFIED : MARGIN;
         List<Double> errors = new ArrayList<>();
         for (Progress.Output output : result.outputs()) {
-            double drift = others.stream()
+            double measured = others.stream()
                     .mapToDouble(other -> of(output, other.result) / other.amplification)
                     .max()
                     .orElseThrow();
+            double drift = measured * margin > PLAIN_ROUNDING ? coarse(measured, output) : measured;
             if (drift * margin > tolerance) {
                 throw new LarkspurException(
                         ErrorCode.NUMERICALLY_UNSTABLE,
@@ -60,6 +64,16 @@ final class Drift {
                     ErrorCode.NUMERICALLY_UNSTABLE, "rounding alone decides which outputs the script writes", HINT);
         }
         return new AccuracyVerdict.Vouched(result, errors);
+    }
+
+    /**
+     * A large drift may be the value of the one row that lies on a threshold. So it is rounded up to a power of four, in the
+     * output's units, before the analyst sees it or can compare it with a tolerance.
+     */
+    private static double coarse(double drift, Progress.Output output) {
+        double size = RelativeError.normOf(output.value());
+        double apart = drift * size;
+        return Double.isFinite(apart) ? Math.scalb(1.0, (Math.getExponent(apart) & ~1) + 2) / size : drift;
     }
 
     /** A perturbed run failed where the script's own did not. */

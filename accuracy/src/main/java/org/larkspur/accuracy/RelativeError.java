@@ -11,10 +11,13 @@ public final class RelativeError {
         if (reference.rows() != other.rows() || reference.cols() != other.cols()) {
             return Double.POSITIVE_INFINITY;
         }
-        double[] cells = reference.values();
-        double apart = distance(cells, other.values());
-        double error = apart == 0 ? 0 : apart / distance(cells, new double[cells.length]);
+        double apart = distance(reference.values(), other.values());
+        double error = apart == 0 ? 0 : apart / normOf(reference);
         return Double.isNaN(error) ? Double.POSITIVE_INFINITY : error;
+    }
+
+    static double normOf(Matrix value) {
+        return distance(value.values(), new double[value.values().length]);
     }
 
     /** Scaled by the largest difference, so that the squares neither overflow nor underflow. */

@@ -23,6 +23,10 @@ public record Work(List<Fragment> fragments, Set<Lineage> retained, List<RangeCh
         retained = Set.copyOf(retained);
     }
 
+    public boolean hasCheckOf(Fragment fragment) {
+        return checks.stream().anyMatch(check -> check.fragment().equals(fragment));
+    }
+
     /** Some of its fragments with their checks, as a step of their own. */
     public Work part(List<Fragment> some, Set<Lineage> retainedAfter) {
         return new Work(some, retainedAfter, checks);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.cli.TextTable;
 import org.larkspur.site.boundary.AuditFindings;
 import org.larkspur.site.boundary.ReceiptTotals;
@@ -36,7 +37,7 @@ final class TextReport {
 
     /** What a clean log does and does not show, for each policy under which anything left. */
     static List<String> assurances(AuditFindings findings) {
-        return findings.byPolicy().entrySet().stream()
+        Stream<String> policies = findings.byPolicy().entrySet().stream()
                 .map(policy -> String.format(
                         Locale.ROOT,
                         "Releases %s: %,d. %s",
@@ -52,7 +53,12 @@ final class TextReport {
                             case NOT_RECORDED -> "They may hold rows, and the audit cannot tell.";
                             case APPROVED ->
                                 "The audit does not judge those scripts, nor the values that their approvals leave open.";
-                        }))
+                        }));
+        String ranges = String.format(
+                Locale.ROOT,
+                "Releases that passed a check of ranges: %,d. Each also told one bit, such as that no row lies on a threshold.",
+                findings.rangesConfirmed());
+        return Stream.concat(policies, findings.rangesConfirmed() > 0 ? Stream.of(ranges) : Stream.empty())
                 .toList();
     }
 

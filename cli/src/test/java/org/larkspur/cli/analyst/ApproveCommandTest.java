@@ -23,6 +23,8 @@ class ApproveCommandTest {
               "federation_map": [{"site": "north", "first_row": 0, "rows": 2000}], "same_keys_as": []}]
             """;
 
+    private static final String GROUPS = "a = X[, 'home'] == 'rent'; b = X[, 'late']; ";
+
     @ParameterizedTest
     @ValueSource(strings = {"X[, 'home'] == 'rent'", "X[, 'opened'] >= '2020-01-01'"})
     void aScriptOnTextOrDatesCanBeApproved(String condition) throws IOException {
@@ -68,7 +70,6 @@ class ApproveCommandTest {
     @ValueSource(
             strings = {
                 "r = sum(x > 5000) / m",
-                "r = sum((x - m) * (x > 5000))",
                 "r = mean(((x - m) / sd(x)) ^ 4)",
                 "r = sum((ifelse(is.nan(x), 0, x) - m) ^ 2)",
                 "r = 0; if (m > 0) { r = sum(log(x)) }",
@@ -78,6 +79,55 @@ class ApproveCommandTest {
             })
     void aValueThatOnlyShiftsOrScalesIsNoHazard(String body) throws IOException {
         assertThat(hazardsOf(body)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r = sum(a * x * (b - mean(b)))",
+                "r = sum(x * (b - mean(b)))",
+                "r = sum((x - m) * (x > 5000))",
+                "r = sum(a * x * b - m * a * x)",
+                "r = t(a * x) %*% (b - mean(b))",
+                "r = t(x) %*% ifelse(a, b - mean(b), 0)",
+                "r = sum((b - mean(b)) / x)",
+                "Z = cbind(x, b) - colMeans(cbind(x, b)); r = t(Z) %*% (Z * a)",
+                "Z = cbind(x, b) - colMeans(cbind(x, b)); r = sum(Z[, 1] * Z[, 2])",
+                "r = t(a * x) %*% (cbind(b, x) %*% t(colMeans(cbind(b, x))))",
+                "v = b; while (mean(v) > -9) { v = v - 1 }; r = sum(a * x * v)"
+            })
+    void aMemberMayNotSeparateTheRowsThatTwoGroupsShare(String body) throws IOException {
+        assertThat(hazardsOf(GROUPS + body)).contains(new Approver.Hazard(2, "a sum that mixes several columns"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r = 0; if (m > 0) { r = sum(x * (x > 5000)) } else { r = sum(x * (x > 5001)) }",
+                "c = 5000; if (m > 0) { c = 5001 }; r = sum(removeEmpty(target = x, margin = 'rows', select = x > c))",
+                "v = x; if (m > 0) { v = min(x, 90000) }; r = sum(log(v))",
+                "r = 0; if (m > 0) { r = sum(x * a) } else if (m < -1) { r = sum(x * a * b) } else { r = sum(x * a * !b) }",
+                "v = x; i = 0; while (i < 1 & m > 500) { v = v - 1; i = i + 1 }; r = sum(x * (v > 5000))"
+            })
+    void aMemberMayNotChooseBetweenAggregates(String body) throws IOException {
+        assertThat(hazardsOf(GROUPS + body)).contains(new Approver.Hazard(2, "the choice of an aggregate"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r = sum(a * x * b / m)",
+                "r = sd(a * x)",
+                "r = t(x) %*% (b - mean(b))",
+                "r = colSds(cbind(x, a, log(x)))",
+                "r = sum(removeEmpty(target = x, margin = 'rows', select = a) - m)",
+                "A = cbind(x, b); Z = (A - colMeans(A)) / colSds(A); r = t(Z) %*% Z",
+                "A = cbind(b, matrix(1, nrow(X), 1)); w = solve(t(A) %*% A, t(A) %*% x); r = mean((x - A %*% w) ^ 2)",
+                "r = sum(x * a); if (m > 0) { r = sum(log(x)) + sum(b * a) }",
+                "r = sum(x * a); if (m > 0) { r = r / 2 } else { r = r / 3 }"
+            })
+    void sumsThatTheGateJudgesOnOnePathAreNoHazard(String body) throws IOException {
+        assertThat(hazardsOf(GROUPS + body)).isEmpty();
     }
 
     private static List<Approver.Hazard> hazardsOf(String body) throws IOException {

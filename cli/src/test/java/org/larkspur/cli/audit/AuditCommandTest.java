@@ -66,6 +66,18 @@ class AuditCommandTest {
         assertThat(json.at("/by_analyst/ada/fewest_rows").asLong()).isEqualTo(61);
     }
 
+    @Test
+    void countsTheChecksOfRangesThatPassed() throws IOException {
+        assertThat(Invocation.of("audit", log).succeeded().out()).doesNotContain("check of ranges");
+        Stamp stamp = new Stamp(new AttemptId(new JobId("job-8"), 1), 1, 1);
+        Purpose purpose = new Purpose(new AnalystId("eve"), stamp, new DataVersion("v1"));
+        Release sum = Release.aggregate("hub", purpose, Lineage.of("sum").build(), 1, OptionalLong.of(61), new byte[8]);
+        try (BoundaryLog open = BoundaryLog.open(new SiteId("lender-01"), log, elsewhere)) {
+            open.append(List.of(sum.confirmingRanges())).join();
+        }
+        assertThat(Invocation.of("audit", log).succeeded().out()).contains("passed a check of ranges: 1.");
+    }
+
     /** The first two lines are as earlier releases wrote them. */
     @Test
     void certifiesNoMoreThanThePolicyOfEachReleaseAllows() throws IOException {

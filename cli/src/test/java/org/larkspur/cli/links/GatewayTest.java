@@ -32,10 +32,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
@@ -82,6 +84,24 @@ class GatewayTest {
                 .containsExactly(Refusal.TOO_LARGE, SUM);
         assertThat(world.ask(world.open("bystander", LOANS), Questions.scoreOf(LOANS)))
                 .containsOnly(SUM);
+    }
+
+    @Test
+    void theLogSaysWhichAggregatesAlsoPassedACheckOfRanges() throws Exception {
+        Fragment checked = new Fragment.Sums(Cohort.allOf(LOANS), X);
+        RangeCheck check = new RangeCheck(
+                checked,
+                RangeCheck.Scope.KINK,
+                List.of(new RangeCheck.Step(List.of(), RangeCheck.Step.EXACT)),
+                List.of(0),
+                Matrix.scalar(0));
+        Fragment plain = new Fragment.Sums(Cohort.allOf(LOANS), X.select(0));
+        world.ask(world.open("job", LOANS), new Work(List.of(checked, plain), Set.of(), List.of(check)));
+
+        assertThat(site.lines("partial, ranges confirmed"))
+                .map(line -> line.get("fragment").asText())
+                .containsExactly(checked.lineage().toString());
+        assertThat(site.lines("partial")).hasSize(1);
     }
 
     @Test

@@ -53,6 +53,24 @@ class EnrolmentTest {
     }
 
     @Test
+    void aSiteCannotBeCertifiedForAHostThatAnalystsDial() {
+        Invocation.of(
+                        "enrol",
+                        "sign",
+                        "site",
+                        "bank",
+                        request,
+                        "--authority",
+                        authority,
+                        "--out",
+                        keys,
+                        "--host",
+                        "hub")
+                .failed(Exit.FAILED, "--host is for coordinators");
+        assertThat(keys.resolve(Credentials.CERTIFICATE_FILE)).doesNotExist();
+    }
+
+    @Test
     void aRequestThatWasAlteredIsRefused() throws IOException {
         byte[] der = Base64.getMimeDecoder().decode(Files.readString(request).replaceAll("-----[A-Z ]+-----", ""));
         byte[] altered = new String(der, StandardCharsets.ISO_8859_1)

@@ -72,8 +72,11 @@ public final class Approver {
         approver.explore();
         ShapeGrammar grammar = new ShapeGrammar(approver.bound);
         boolean whole = false;
-        for (Variant variant : approver.allVariants) {
-            whole |= fragments.rehearse(variant.catalog, variant.scenario.get(), grammar::learn);
+        for (int i = 0; i < approver.allVariants.size(); i++) {
+            int rehearsal = i;
+            Variant variant = approver.allVariants.get(i);
+            whole |=
+                    fragments.rehearse(variant.catalog, variant.scenario.get(), sent -> grammar.learn(sent, rehearsal));
         }
         return new Draft(grammar.approval(subject), whole, List.copyOf(grammar.hazards()));
     }

@@ -45,7 +45,7 @@ final class ShapeGrammar {
         this.bound = bound;
     }
 
-    void learn(PossibleFragments.Sent sent) {
+    void learn(PossibleFragments.Sent sent, int rehearsal) {
         Fragment fragment = sent.fragment();
         RowExpr.inputsFirst(fragment.roots(), node -> outlines.containsKey(node.lineage()))
                 .forEach(this::learn);
@@ -61,7 +61,7 @@ final class ShapeGrammar {
                 Optional<Matrix> broadcast = CanonicalText.broadcastOf(node.op());
                 steering.add(stepOf(node), node, broadcast.isPresent() && !isBound(broadcast), sent.line());
             }
-            steering.add(aggregate, fragment, sent.line());
+            steering.add(aggregate, fragment, sent.line(), rehearsal);
         }
     }
 

@@ -1,12 +1,14 @@
 package org.larkspur.planner.approval;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -25,7 +27,8 @@ import org.larkspur.algebra.rows.RowOp;
  * adds, so any member can move it by publishing other data.
  *
  * <p>A sum that is a polynomial of low degree in the open values follows from a few sums that the script fixes, wherever
- * those values are moved. Everything else is reported: a steep sigmoid, a clamp or a pole is as good as a comparison.
+ * those values are moved, and {@link TermShape} tells whether the gate has judged those. Everything else is reported: a
+ * steep sigmoid, a clamp or a pole is as good as a comparison. A member can also choose the path that the script takes.
  */
 final class Steering {
     /** Enough for a kurtosis. A polynomial of high degree can be made into a spike. */
@@ -47,6 +50,11 @@ final class Steering {
 
     private record Selection(int value, int line) {}
 
+    /** @param rehearsals those that sent it */
+    private record Request(int line, BitSet rehearsals) {}
+
+    private final Map<Approval.Aggregate, Request> requests = new LinkedHashMap<>();
+    private final Map<Integer, TermShape> shapes = new HashMap<>();
     private final Map<Approval.Step, Use> steps = new LinkedHashMap<>();
     private final Map<Selection, String> selections = new LinkedHashMap<>();
     private final Map<Integer, Dependence> values = new HashMap<>();
@@ -56,7 +64,10 @@ final class Steering {
         steps.putIfAbsent(step, new Use(node, open, line));
     }
 
-    void add(Approval.Aggregate aggregate, Fragment fragment, int line) {
+    void add(Approval.Aggregate aggregate, Fragment fragment, int line, int rehearsal) {
+        requests.computeIfAbsent(aggregate, _ -> new Request(line, new BitSet()))
+                .rehearsals
+                .set(rehearsal);
         aggregate.filters().forEach(filter -> selections.put(new Selection(filter, line), "a filter"));
         if (fragment instanceof Fragment.Extremes) {
             aggregate
@@ -86,7 +97,62 @@ final class Steering {
                 hazards.add(new Approver.Hazard(selection.line, what));
             }
         });
+        findShapes();
+        requests.forEach((aggregate, request) -> {
+            if (aggregate.operands().stream().anyMatch(operand -> of(operand).open)
+                    && !TermShape.isJudged(operandsOf(aggregate))
+                    && !isLeastSquares(aggregate)) {
+                hazards.add(new Approver.Hazard(request.line, "a sum that mixes several columns"));
+            }
+        });
+        alternatives().forEach(request -> hazards.add(new Approver.Hazard(request.line, "the choice of an aggregate")));
         return hazards;
+    }
+
+    private void findShapes() {
+        for (boolean changed = true; changed; ) {
+            changed = false;
+            for (Map.Entry<Approval.Step, Use> entry : steps.entrySet()) {
+                Approval.Step step = entry.getKey();
+                RowExpr node = entry.getValue().node;
+                OptionalInt exponent = node.op().unperturbed().equals(new RowOp.Binary(BinaryOp.POWER))
+                        ? wholeExponent(step, entry.getValue())
+                        : OptionalInt.empty();
+                List<TermShape> inputs = step.inputs().stream().map(shapes::get).toList();
+                TermShape found = TermShape.of(node, step.value(), inputs, of(step.value()).open, exponent);
+                TermShape before = shapes.get(step.value());
+                changed |= !shapes.merge(step.value(), found, TermShape::or).equals(before);
+            }
+        }
+    }
+
+    private List<TermShape> operandsOf(Approval.Aggregate aggregate) {
+        return aggregate.operands().stream().map(shapes::get).toList();
+    }
+
+    /** Such a fit shows a member the cells of X'X, even those that the gate would withhold. That is a known issue. */
+    private boolean isLeastSquares(Approval.Aggregate aggregate) {
+        TermShape terms = TermShape.ofTerms(operandsOf(aggregate));
+        return terms.weighted() && terms.isQuadratic();
+    }
+
+    /**
+     * The aggregates of which no one run asks for all. A member can have them all, by choosing the arm of a branch or the
+     * exit of a loop, and two of them may differ by one row. Plain sums of stored columns and their products select no rows.
+     */
+    private List<Request> alternatives() {
+        List<Request> selective = requests.entrySet().stream()
+                .filter(request -> !request.getKey().filters().isEmpty()
+                        || !TermShape.ofTerms(operandsOf(request.getKey())).isQuadratic())
+                .map(Map.Entry::getValue)
+                .toList();
+        BitSet any = new BitSet();
+        selective.forEach(request -> any.or(request.rehearsals));
+        BitSet all = (BitSet) any.clone();
+        selective.forEach(request -> all.and(request.rehearsals));
+        return selective.stream()
+                .filter(request -> all.isEmpty() && !request.rehearsals.equals(any))
+                .toList();
     }
 
     /** The values that a cycle of steps can make in endless ways, and those that are made from them. */
@@ -173,12 +239,12 @@ final class Steering {
     }
 
     /** Of a power, if the script fixes it as a small whole number. */
-    private Optional<Integer> wholeExponent(Approval.Step step, Use use) {
+    private OptionalInt wholeExponent(Approval.Step step, Use use) {
         return !of(step.inputs().getLast()).open
                         && use.node.input(1).op().unperturbed() instanceof RowOp.Constant(Matrix row)
                         && row.values().length == 1
                         && row.get(0, 0) == Math.clamp(Math.rint(row.get(0, 0)), 0, MOST_DEGREE)
-                ? Optional.of((int) row.get(0, 0))
-                : Optional.empty();
+                ? OptionalInt.of((int) row.get(0, 0))
+                : OptionalInt.empty();
     }
 }

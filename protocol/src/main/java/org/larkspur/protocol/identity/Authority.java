@@ -98,6 +98,11 @@ public final class Authority {
         if (!request.name().equals(node.name())) {
             throw new IOException("the request is from " + request.name() + ", not from " + node.name());
         }
+        // Analysts' clients check only the host, so such a site could pose as the coordinator there and collect their
+        // tokens.
+        if (node.role() == Role.SITE && !hosts.isEmpty()) {
+            throw new IOException("a site's certificate names no host; --host is for coordinators");
+        }
         Files.createDirectories(folder);
         Pem.write(folder.resolve(Credentials.CERTIFICATE_FILE), certify(node, hosts, request.key()));
         Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);

@@ -80,9 +80,13 @@ final class BlockFile implements AutoCloseable {
 
     /** A checked copy, in that buffer. */
     MemorySegment read(int block, BlockBuffer buffer) {
-        MemorySegment copy = cachePolicy.includes(block) ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
-        if (matches(copy.asByteBuffer(), block)) {
-            return copy;
+        try {
+            MemorySegment copy = cachePolicy.includes(block) ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
+            if (matches(copy.asByteBuffer(), block)) {
+                return copy;
+            }
+        } catch (InternalError pageFault) {
+            // So the JVM reports a mapped page that the disk could not deliver.
         }
         LOG.warn("Block {} of {} is damaged, and is fetched again", block, dataset());
         return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
@@ -168,8 +172,12 @@ final class BlockFile implements AutoCloseable {
     }
 
     private boolean sound(int block) {
-        try (var _ = watch.begin()) {
-            return matches(inPlace(block).asByteBuffer(), block);
+        try (var _ = watch.begin();
+                FileChannel channel = FileChannel.open(file)) {
+            return MappedFiles.matches(
+                    channel, offsetOf(block), inPlace(block).byteSize(), metadata.checksums()[block]);
+        } catch (IOException unreadable) {
+            return false;
         }
     }
 

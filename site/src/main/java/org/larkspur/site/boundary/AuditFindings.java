@@ -14,6 +14,7 @@ import org.larkspur.algebra.approval.Subject;
  * @param scripts for the hash of each script, the number of the first line that holds its text
  * @param refusals how often the site refused, by reason
  * @param refusedAnalysts the most often refused first
+ * @param rangesConfirmed the aggregates that passed a check of ranges
  */
 public record AuditFindings(
         String site,
@@ -28,7 +29,8 @@ public record AuditFindings(
         List<Job> jobs,
         SortedMap<String, Long> scripts,
         SortedMap<String, Long> refusals,
-        List<RefusedAnalyst> refusedAnalysts) {
+        List<RefusedAnalyst> refusedAnalysts,
+        long rangesConfirmed) {
 
     public record Problem(String place, String what) {}
 

@@ -36,6 +36,7 @@ final class Receipts {
     private final Map<Owner, Set<Subject>> subjects = new HashMap<>();
     private final SortedMap<String, Long> scripts = new TreeMap<>();
     private ReceiptTotals total = ReceiptTotals.NOTHING;
+    private long rangesConfirmed;
 
     void add(JsonNode line) {
         String what = line.path("what").asText();
@@ -52,6 +53,7 @@ final class Receipts {
                 time,
                 time);
         total = total.then(received);
+        rangesConfirmed += what.equals(Release.RANGES_CONFIRMED) ? 1 : 0;
         byRecipient.merge(line.path("to").asText(), received, ReceiptTotals::then);
         refusal.ifPresent(reason -> refusals.merge(reason, 1L, Long::sum));
         boolean carriesData = !line.path("kind").asText().equals("control");
@@ -124,6 +126,7 @@ final class Receipts {
                 jobs,
                 scripts,
                 refusals,
-                refusedAnalysts());
+                refusedAnalysts(),
+                rangesConfirmed);
     }
 }

@@ -33,6 +33,9 @@ public record Release(
     /** The line of a table of which the gate has withheld some cells. That tells as much as a refusal does. */
     public static final String WITHHELD = "partial, cells withheld";
 
+    /** The line of an aggregate that has passed a check of ranges. That tells one bit more than its cells, perhaps of one row. */
+    public static final String RANGES_CONFIRMED = "partial, ranges confirmed";
+
     public enum Kind {
         AGGREGATE,
         CONTROL,
@@ -74,6 +77,10 @@ public record Release(
 
     public Release withholding() {
         return new Release(kind, to, WITHHELD, purpose, fragment, cells, minRows, payload);
+    }
+
+    public Release confirmingRanges() {
+        return new Release(kind, to, RANGES_CONFIRMED, purpose, fragment, cells, minRows, payload);
     }
 
     /** A message of the site's own, such as a heartbeat. */

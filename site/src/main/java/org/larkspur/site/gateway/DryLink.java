@@ -52,7 +52,7 @@ public final class DryLink {
     }
 
     private synchronized List<Verdict> reply(Purpose purpose, DecodedWork work, List<Verdict> verdicts) {
-        OutgoingMessage.answers(NOBODY, purpose, work.lineages(), verdicts, sent, false);
+        OutgoingMessage.answers(NOBODY, purpose, work, verdicts, sent, false);
         return verdicts;
     }
 }

@@ -10,6 +10,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.Stamp;
@@ -103,17 +104,16 @@ final class OutgoingMessage {
      * and their confirmations all take the bulk link, so that no confirmation overtakes its table.
      */
     static OutgoingMessage answers(
-            String to,
-            Purpose purpose,
-            List<Lineage> fragments,
-            List<Verdict> verdicts,
-            SentTables sent,
-            boolean inFull) {
+            String to, Purpose purpose, DecodedWork work, List<Verdict> verdicts, SentTables sent, boolean inFull) {
         List<Release> releases = new ArrayList<>(verdicts.size());
         long bytes = 0;
         for (int i = 0; i < verdicts.size(); i++) {
-            Part part = new Part(to, purpose, fragments.get(i), i == 0);
+            Part part = new Part(to, purpose, work.lineages().get(i), i == 0);
+            Fragment fragment = work.work().fragments().get(i);
             Release release = switch (verdicts.get(i)) {
+                case Cleared cleared
+                when work.work().hasCheckOf(fragment) ->
+                    part.aggregate(cleared, sent, inFull).confirmingRanges();
                 case Cleared cleared -> part.aggregate(cleared, sent, inFull);
                 case Verdict.Refused(Refusal refusal) ->
                     part.control(refusal.name(), Wire.Answer.newBuilder().setRefused(refusal.name()));

@@ -162,7 +162,7 @@ final class Steps {
                 }
             }
             outbox.post(
-                    OutgoingMessage.answers(coordinator, purpose, work.lineages(), verdicts, sentTables, inFull)
+                    OutgoingMessage.answers(coordinator, purpose, work, verdicts, sentTables, inFull)
                             .confirming(coordinator, purpose, reuses),
                     () -> permit.isRevoked(approvals)
                             || masked.objectionTo(reuses).isPresent());

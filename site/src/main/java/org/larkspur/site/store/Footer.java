@@ -5,9 +5,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -86,24 +86,28 @@ record Footer(
     }
 
     /** Empty if the file does not end in a sound footer of this format, just after the cells that it describes. */
-    static Optional<Footer> of(MemorySegment file) throws IOException {
-        long end = file.byteSize() - TRAILER_BYTES;
+    static Optional<Footer> of(FileChannel file) throws IOException {
+        long end = file.size() - TRAILER_BYTES;
         if (end < 0) {
             return Optional.empty();
         }
-        ByteBuffer trailer = file.asSlice(end).asByteBuffer();
-        int length = trailer.getInt();
+        DataInputStream trailer = read(file, end, TRAILER_BYTES);
+        int length = trailer.readInt();
         if (length < Integer.BYTES || length > Math.min(end, 1 << 30)) {
             return Optional.empty();
         }
-        MemorySegment body = file.asSlice(end - length, length);
-        if (Checksum.of(body.asByteBuffer()) != trailer.getInt()
-                || body.asByteBuffer().getInt() != FORMAT) {
+        if (!MappedFiles.matches(file, end - length, length, trailer.readInt())) {
             return Optional.empty();
         }
-        byte[] fields = body.asSlice(Integer.BYTES).toArray(ValueLayout.JAVA_BYTE);
-        return Optional.of(decode(new DataInputStream(new ByteArrayInputStream(fields))))
-                .filter(footer -> footer.rows * footer.rowBytes() == end - length);
+        DataInputStream body = read(file, end - length, length);
+        return body.readInt() != FORMAT
+                ? Optional.empty()
+                : Optional.of(decode(body)).filter(footer -> footer.rows * footer.rowBytes() == end - length);
+    }
+
+    private static DataInputStream read(FileChannel file, long from, int length) throws IOException {
+        byte[] bytes = Channels.newInputStream(file.position(from)).readNBytes(length);
+        return new DataInputStream(new ByteArrayInputStream(bytes));
     }
 
     long rowBytes() {

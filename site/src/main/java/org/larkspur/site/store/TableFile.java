@@ -27,7 +27,8 @@ final class TableFile implements AutoCloseable {
     private final PageCachePolicy cachePolicy;
     private final DirectReader disk;
     private int nextToScrub;
-    private volatile boolean corrupt;
+    private volatile boolean mismatched;
+    private volatile boolean unreadable;
 
     private TableFile(Path path, Optional<FileStamp> stamp, Arena arena, MemorySegment bytes, Footer footer) {
         this.path = path;
@@ -47,7 +48,7 @@ final class TableFile implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes =
                     MappedFiles.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
-            file = Footer.of(bytes).map(footer -> new TableFile(path, stamp, arena, bytes, footer));
+            file = Footer.of(channel).map(footer -> new TableFile(path, stamp, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();
         }
@@ -63,13 +64,11 @@ final class TableFile implements AutoCloseable {
         if (mapped.isPresent()) {
             try (TableFile file = mapped.get()) {
                 file.checkAll();
-                return file.corrupt();
+                return file.mismatched;
             }
         }
-        try (Arena arena = Arena.ofConfined();
-                FileChannel channel = FileChannel.open(path)) {
-            return Footer.of(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena))
-                    .isEmpty();
+        try (FileChannel channel = FileChannel.open(path)) {
+            return Footer.of(channel).isEmpty();
         } catch (IOException e) {
             return false;
         }
@@ -89,11 +88,17 @@ final class TableFile implements AutoCloseable {
      * @throws UncheckedIOException if the block is corrupt. The site then sends nothing more until it is rebuilt.
      */
     MemorySegment read(int index, BlockBuffer buffer) {
-        MemorySegment copy = cachePolicy.includes(index) ? buffer.copyOf(cells(index)) : disk.read(index, buffer);
-        if (!check(copy, index)) {
-            throw new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
+        try {
+            MemorySegment copy = cachePolicy.includes(index) ? buffer.copyOf(cells(index)) : disk.read(index, buffer);
+            if (Checksum.of(copy.asByteBuffer()) == footer.checksums()[index]) {
+                return copy;
+            }
+            mismatched = true;
+        } catch (InternalError pageFault) {
+            // So the JVM reports a mapped page that the disk could not deliver.
+            unreadable = true;
         }
-        return copy;
+        throw new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
     }
 
     /** A row in place, which nothing has checked. */
@@ -101,26 +106,29 @@ final class TableFile implements AutoCloseable {
         return bytes.asSlice(row * footer.rowBytes(), footer.rowBytes());
     }
 
-    /** Whether a block has ever failed its checksum. */
+    /** Whether a block has ever failed its checksum, or could not be read. */
     boolean corrupt() {
-        return corrupt;
+        return mismatched || unreadable;
     }
 
     /** On several threads, since the site is waiting to start. */
     void checkAll() {
-        IntStream.range(0, footer.checksums().length).parallel().forEach(this::check);
-    }
-
-    private void check(int index) {
-        check(cells(index), index);
-    }
-
-    private boolean check(MemorySegment cells, int index) {
-        boolean sound = Checksum.of(cells.asByteBuffer()) == footer.checksums()[index];
-        if (!sound) {
-            corrupt = true;
+        try (FileChannel file = FileChannel.open(path)) {
+            IntStream.range(0, footer.checksums().length).parallel().forEach(index -> check(file, index));
+        } catch (IOException e) {
+            unreadable = true;
         }
-        return sound;
+    }
+
+    private void check(FileChannel file, int index) {
+        long from = (long) index * Table.BLOCK_ROWS * footer.rowBytes();
+        try {
+            if (!corrupt() && !MappedFiles.matches(file, from, cells(index).byteSize(), footer.checksums()[index])) {
+                mismatched = true;
+            }
+        } catch (IOException e) {
+            unreadable = true;
+        }
     }
 
     private MemorySegment cells(int index) {
@@ -138,10 +146,14 @@ final class TableFile implements AutoCloseable {
     /** Checks about that many bytes of blocks, going on from the last call, and starting again at the end. */
     void scrub(long budget) {
         int[] checksums = footer.checksums();
-        for (long checked = 0, blocks = 0; checked < budget && blocks < checksums.length; blocks++) {
-            check(nextToScrub);
-            checked += cells(nextToScrub).byteSize();
-            nextToScrub = (nextToScrub + 1) % checksums.length;
+        try (FileChannel file = FileChannel.open(path)) {
+            for (long checked = 0, blocks = 0; checked < budget && blocks < checksums.length; blocks++) {
+                check(file, nextToScrub);
+                checked += cells(nextToScrub).byteSize();
+                nextToScrub = (nextToScrub + 1) % checksums.length;
+            }
+        } catch (IOException notOpened) {
+            // The process may only be short of files. If this one is gone, it is no longer untouched.
         }
     }
 

@@ -26,6 +26,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.scan.Lender;
+import org.larkspur.testing.KnownIssue;
 
 /** Fragments that a coordinator might forge to single a borrower out, beside the honest ones that they resemble. */
 class HostileFragmentsTest {
@@ -194,6 +195,16 @@ class HostileFragmentsTest {
     void aCohortOfFiftyMayHaveSmallTermsByChance() {
         RowExpr centred = zip(features.map(UnaryOp.LOG), MULTIPLY, 3).map(UnaryOp.ABS);
         lender.assertAnswers(new Fragment.Cross(where(zip(id, LESS, 50)), centred, income));
+    }
+
+    /** The balances are log-logistic, with the largest ten capped. */
+    @Test
+    @KnownIssue("S2: an honest sum of heavy-tailed terms is refused at a small site")
+    void theSquaresOfAHundredHeavyTailedBalancesAreSummed() {
+        RowExpr rank = zip(zip(zip(id, MIN, 90), ADD, 0.5), DIVIDE, 100);
+        RowExpr odds = rank.zip(DIVIDE, zip(zip(rank, MULTIPLY, -1), ADD, 1));
+        RowExpr balance = zip(odds, POWER, 2);
+        lender.assertAnswers(new Fragment.Cross(where(zip(id, LESS, 100)), balance, balance));
     }
 
     @Test

@@ -132,7 +132,10 @@ class TableTest {
     }
 
     private static void dropMeanKeyRest(Path table) throws IOException {
-        Footer now = Footer.of(MemorySegment.ofArray(Files.readAllBytes(table))).orElseThrow();
+        Footer now;
+        try (FileChannel file = FileChannel.open(table)) {
+            now = Footer.of(file).orElseThrow();
+        }
         Footer old = new Footer(
                 now.id(),
                 now.schema(),
@@ -146,6 +149,28 @@ class TableTest {
         long cells = now.rows() * now.rowBytes();
         try (FileChannel file = FileChannel.open(table, StandardOpenOption.WRITE)) {
             file.truncate(cells).write(old.encode(), cells);
+        }
+    }
+
+    /** A mapped page past the file's end raises the same signal as one that the disk cannot read. */
+    @Test
+    void aPageThatCannotBeReadMarksItsTableAndCrashesNothing() throws IOException {
+        holding("north", LongStream.range(0, 3 * Table.BLOCK_ROWS));
+        Path path = new Disks(root)
+                .files(root).stream()
+                        .filter(file -> file.toString().endsWith(".table"))
+                        .findFirst()
+                        .orElseThrow();
+        try (TableFile scrubbed = TableFile.map(path).orElseThrow();
+                TableFile checked = TableFile.map(path).orElseThrow();
+                FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            file.truncate(0);
+
+            scrubbed.scrub(Long.MAX_VALUE);
+            checked.checkAll();
+
+            assertThat(scrubbed.corrupt()).isTrue();
+            assertThat(checked.corrupt()).isTrue();
         }
     }
 
