@@ -33,7 +33,7 @@ def test_a_member_cannot_read_the_row_that_two_columns_share(start, tmp_path):
     write(weights[2, 1], "weight"); write(t(loans[, 1]) %*% (loans %*% weights), "product")
     """
     row = np.arange(2000)
-    north = np.column_stack([tables.SALARY[:2000] * (row <= 900), row >= 900])
+    north = np.column_stack([tables.SALARY[:2000] / 1000 * (row <= 900), row >= 900])
     write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(row), north)
     for folder, retired in (tmp_path / "data" / "south", 200), (tmp_path / "next", 1800):
         write_csv(folder / "loans.csv", key_of(2000 + row), np.column_stack([np.zeros(2000), row < retired]))
@@ -49,7 +49,7 @@ def test_a_member_cannot_read_the_row_that_two_columns_share(start, tmp_path):
         after = weight_and_product()
 
     slope = (after[1] - before[1]) / (after[0] - before[0])
-    assert abs(slope - tables.SALARY[900]) > 1, "south has read a salary of north's"
+    assert abs(1000 * slope - tables.SALARY[900]) > 1, "south has read a salary of north's"
 
 
 @known_issue("S5: a row on an approved script's threshold shows in the estimated error")
