@@ -444,4 +444,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
 | [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
 | [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [1150](1150-a-page-that-the-disk-cannot-read.md) | A page that the disk cannot read |
+| [1151](1151-what-a-member-can-separate.md) | Sums that a member can take apart, and paths that it can choose |
+| [1152](1152-a-tied-row-in-the-estimated-error.md) | A tied row in the estimated error |
+| [1153](1153-a-passed-check-of-ranges-in-the-log.md) | A passed check of ranges in the log |
+| [1154](1154-a-site-certified-for-a-host.md) | A site that is certified for a host |
+| [1155](1155-leads-on-the-site-and-its-operation.md) | Leads on the site, its security and its operation |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
