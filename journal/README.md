@@ -451,3 +451,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1154](1154-a-site-certified-for-a-host.md) | A site that is certified for a host |
 | [1155](1155-leads-on-the-site-and-its-operation.md) | Leads on the site, its security and its operation |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
+| [1201](1201-a-refusal-that-no-repeat-was-given.md) | A refusal that no repeat was given (P3, H19) |

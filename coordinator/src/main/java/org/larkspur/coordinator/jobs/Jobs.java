@@ -92,9 +92,7 @@ public final class Jobs implements Leadership, AutoCloseable {
      * @throws RequestIdReused if that earlier job has another script or other arguments
      */
     public JobId submit(JobRequest request, String requestId) throws IOException, InterruptedException {
-        try (SubmissionsInFlight.Claim _ = inFlight.claim(request.submission().analyst(), requestId)) {
-            return accept(request, requestId);
-        }
+        return inFlight.submit(request, requestId, () -> accept(request, requestId));
     }
 
     private JobId accept(JobRequest request, String requestId) throws IOException, InterruptedException {
