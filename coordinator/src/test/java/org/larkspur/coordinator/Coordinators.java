@@ -167,6 +167,7 @@ public final class Coordinators implements AutoCloseable {
         public final Path markDir;
         public volatile Ledger ledger;
         public ApiServer api;
+        public volatile Runnable beforeLeading = () -> {};
 
         private final Credentials credentials;
         private Jobs jobs;
@@ -247,6 +248,7 @@ public final class Coordinators implements AutoCloseable {
 
         @Override
         public void lead(LeaderTerm leaderTerm) {
+            beforeLeading.run();
             terms.add(leaderTerm.term());
             jobs.lead(leaderTerm);
         }

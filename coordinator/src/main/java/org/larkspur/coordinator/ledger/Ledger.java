@@ -41,6 +41,7 @@ public final class Ledger implements Closeable {
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
+        replica.expectToServe(() -> leaderTerm != null);
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
@@ -131,6 +132,7 @@ public final class Ledger implements Closeable {
     @Override
     public void close() throws IOException {
         closed = true;
+        replica.fallSilent();
         try {
             if (watcher != null) {
                 watcher.interrupt();

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -45,15 +46,18 @@ final class PeerRpc implements RaftServerRpc {
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
-    private volatile boolean silent;
+    private final BooleanSupplier silent;
 
+    /** @param silent while it holds, every call to a peer fails, as if the links were cut */
     PeerRpc(
             RaftServer server,
             Map<String, PeerClient> clients,
             Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
             LedgerMachine machine,
-            LedgerFolder folder) {
+            LedgerFolder folder,
+            BooleanSupplier silent) {
+        this.silent = silent;
         this.server = server;
         this.clients = clients;
         this.peerMarks = peerMarks;
@@ -69,11 +73,6 @@ final class PeerRpc implements RaftServerRpc {
     /** How many batches of entries and chunks of snapshots followers have taken. */
     long deliveries() {
         return deliveries.get();
-    }
-
-    /** From now on every call to a peer fails, as if the links were cut. */
-    void fallSilent() {
-        silent = true;
     }
 
     void delivered() {
@@ -126,7 +125,7 @@ final class PeerRpc implements RaftServerRpc {
             case REPORT ->
                 reportFor(new String(request, StandardCharsets.UTF_8)).encode();
             case PIECE -> Scrubber.readForPeer(machine, request);
-            case DIGEST -> StateComparison.answer(machine, recoveryGuard);
+            case DIGEST -> StateComparison.answer(machine, recoveryGuard.isOver() && !silent.getAsBoolean());
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();
@@ -161,7 +160,7 @@ final class PeerRpc implements RaftServerRpc {
     }
 
     private PeerClient clientOf(RaftRpcRequestProto envelope) throws IOException {
-        if (silent) {
+        if (silent.getAsBoolean()) {
             throw new IOException("this coordinator is stopping");
         }
         return clients.get(envelope.getReplyId().toStringUtf8());

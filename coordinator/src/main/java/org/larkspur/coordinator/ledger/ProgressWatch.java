@@ -1,8 +1,8 @@
 package org.larkspur.coordinator.ledger;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -17,22 +17,26 @@ final class ProgressWatch {
 
     private static final Logger LOG = LoggerFactory.getLogger(ProgressWatch.class);
 
-    private final List<Duty> duties = new ArrayList<>();
+    private final List<Duty> duties = new CopyOnWriteArrayList<>();
     private volatile boolean stalled;
 
-    /** While the work is due, its measure must change within that many checks. To be called before the first check. */
+    /** While the work is due, its measure must change within that many checks. */
     void expect(String work, int checks, BooleanSupplier due, LongSupplier measure) {
         duties.add(new Duty(work, checks, due, measure));
     }
 
-    void check() {
-        boolean any = false;
+    synchronized void check() {
         for (Duty duty : duties) {
-            any |= duty.check();
+            if (!stalled && duty.isOverdue()) {
+                // Before the message, which may be bound for the same disk.
+                stalled = true;
+                LOG.error(
+                        "the ledger has failed to {} for {} s", duty.work, duty.checks * BETWEEN_CHECKS.toSeconds());
+            }
         }
-        stalled = any;
     }
 
+    /** Takes no lock, and stays true: the coordinator is to be put together anew. */
     boolean hasStalled() {
         return stalled;
     }
@@ -52,14 +56,11 @@ final class ProgressWatch {
             this.measure = measure;
         }
 
-        /** Returns whether it is overdue. */
-        boolean check() {
+        /** Counts as one check. */
+        boolean isOverdue() {
             long now = measure.getAsLong();
             idle = due.getAsBoolean() && now == last ? idle + 1 : 0;
             last = now;
-            if (idle == checks) {
-                LOG.error("the ledger has failed to {} for {} s", work, checks * BETWEEN_CHECKS.toSeconds());
-            }
             return idle >= checks;
         }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -61,9 +62,10 @@ final class Replica implements Closeable {
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
     private Scrubber scrubber;
-    private StateComparison comparison;
+    private volatile StateComparison comparison;
     private RaftServer server;
     private RaftServer.Division raft;
+    private volatile boolean closing;
 
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
@@ -124,7 +126,37 @@ final class Replica implements Closeable {
     }
 
     boolean hasStopped() {
-        return !info().isAlive() || machine.hasLogFailed() || progress.hasStalled() || comparison.isOutvoted();
+        return isSilent() || !info().isAlive();
+    }
+
+    /** Ends all calls to the peers, so that no heartbeat keeps them from electing another while this one closes. */
+    void fallSilent() {
+        closing = true;
+    }
+
+    /** Reads only flags, since any lock may be held by a thread that waits for a stalled disk. */
+    private boolean isSilent() {
+        return closing
+                || progress.hasStalled()
+                || machine.hasLogFailed()
+                || (comparison != null && comparison.isOutvoted());
+    }
+
+    /** A leader reads from its disk before it serves, and until then may write nothing that would show a stall. */
+    void expectToServe(BooleanSupplier serves) {
+        if (!config.isAlone()) {
+            progress.expect(
+                    "take up its leader term",
+                    CHECKS_FOR_A_LEADER,
+                    () -> info().isLeaderReady() && !serves.getAsBoolean(),
+                    this::replicated);
+        }
+    }
+
+    void checkProgress() {
+        if (!hasStopped()) {
+            progress.check();
+        }
     }
 
     boolean hasCaughtUp() {
@@ -163,10 +195,7 @@ final class Replica implements Closeable {
 
     @Override
     public void close() throws IOException {
-        // Any part may wait for a stalled disk, and meanwhile heartbeats would keep the others from standing.
-        if (raft != null) {
-            rpc().fallSilent();
-        }
+        fallSilent();
         while (!opened.isEmpty()) {
             opened.pop().close();
         }
@@ -194,13 +223,13 @@ final class Replica implements Closeable {
                     "commit or replicate anything",
                     CHECKS_FOR_A_LEADER,
                     () -> info().isLeader() && log.getLastCommittedIndex() < log.getNextIndex() - 1,
-                    () -> log.getLastCommittedIndex() + rpc().deliveries());
+                    this::replicated);
         }
-        own(new PeriodicTask("ledger-progress", ProgressWatch.BETWEEN_CHECKS, () -> {
-            if (info().isAlive() && !machine.hasLogFailed()) {
-                progress.check();
-            }
-        }));
+        own(new PeriodicTask("ledger-progress", ProgressWatch.BETWEEN_CHECKS, this::checkProgress));
+    }
+
+    private long replicated() {
+        return raft.getRaftLog().getLastCommittedIndex() + rpc().deliveries();
     }
 
     private void reclaim() {
@@ -253,7 +282,7 @@ final class Replica implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder.root()))
                 .setParameters(PeerRpcType.parameters(
-                        built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine, folder)))
+                        built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine, folder, this::isSilent)))
                 .setStateMachine(machine)
                 .build();
         own(server);

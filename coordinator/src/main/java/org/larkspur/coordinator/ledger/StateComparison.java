@@ -34,10 +34,10 @@ final class StateComparison {
         return outvoted;
     }
 
-    /** No bytes if this coordinator has no digest yet, or cannot yet vote: those that outvote a leader must elect the next. */
-    static byte[] answer(LedgerMachine machine, RecoveryGuard recoveryGuard) {
+    /** No bytes if this coordinator has no digest yet, or cannot vote: those that outvote a leader must elect the next. */
+    static byte[] answer(LedgerMachine machine, boolean canVote) {
         return machine.digest()
-                .filter(_ -> recoveryGuard.isOver())
+                .filter(_ -> canVote)
                 .map(StateDigest::text)
                 .orElse("")
                 .getBytes(StandardCharsets.US_ASCII);
