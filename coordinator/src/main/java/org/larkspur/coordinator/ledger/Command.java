@@ -32,6 +32,12 @@ public sealed interface Command {
     /** Has no effect if the job has ended. */
     record Fail(JobId job, long time) implements Command {}
 
+    /**
+     * Brings back one piece of a document of a job that has ended, at the coordinators that lack it. It has no effect where
+     * the job has ended otherwise, or has that piece. So it may be repeated, and holds in any leader term.
+     */
+    record Restore(Job job, Document document, int index) implements Command {}
+
     /** Keeps a small value on behalf of the sites: what one has announced, or the head of its boundary log. */
     record Put(String key, byte[] value) implements Command {}
 

@@ -57,6 +57,15 @@ final class EndedJobs {
         bytes += row.bytes();
     }
 
+    /** To make way for a longer row of the same job. */
+    void remove(Row row) {
+        Share share = shares.get(row.job().analyst());
+        share.rows.removeLastOccurrence(row);
+        rows.remove(row.job().id());
+        share.bytes -= row.bytes();
+        bytes -= row.bytes();
+    }
+
     void expire(long clock) {
         while (!rows.isEmpty()
                 && clock - oldest().endedOnClock() > retention.age().toMillis()) {

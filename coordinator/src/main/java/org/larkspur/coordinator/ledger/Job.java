@@ -33,6 +33,14 @@ public record Job(
         return new Job(id, analyst, requestId, acceptedAt, number, attempt == 0 ? time : startedAt, null, 0);
     }
 
+    Job withoutRequestId() {
+        return new Job(id, analyst, null, acceptedAt, attempt, startedAt, outcome, endedAt);
+    }
+
+    boolean hasEndedAs(Job other) {
+        return withoutRequestId().equals(other.withoutRequestId());
+    }
+
     Job ended(Outcome how, long time) {
         return new Job(id, analyst, requestId, acceptedAt, attempt, startedAt, how, time);
     }

@@ -70,7 +70,8 @@ final class JobTable {
 
     /** @return false if the entry is void, because its leader term is over */
     synchronized boolean apply(LedgerEntry entry) throws IOException {
-        if (entry.term() != term && !(entry.command() instanceof Command.Inaugurate)) {
+        if (entry.term() != term
+                && !(entry.command() instanceof Command.Inaugurate || entry.command() instanceof Command.Restore)) {
             return false;
         }
         switch (entry.command()) {
@@ -81,6 +82,7 @@ final class JobTable {
             case Command.Extend(AttemptId attempt) -> extend(attempt, entry);
             case Command.Complete(AttemptId attempt, long time) -> complete(attempt, time, entry);
             case Command.Fail(JobId id, long time) -> fail(id, time, entry);
+            case Command.Restore restore -> restore(restore, entry);
             case Command.Put(String key, byte[] value) -> values.put(key, value);
             case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
             case Command.Age(long millis) -> {
@@ -104,6 +106,12 @@ final class JobTable {
         return Optional.ofNullable(requests.get(new RequestKey(analyst, requestId)))
                 .flatMap(this::row)
                 .map(Row::job);
+    }
+
+    /** Whether {@link Command.Restore} has something to add here, for an ended job that has so many pieces elsewhere. */
+    synchronized boolean lacks(Job job, long pieces) {
+        Row row = ended.get(job.id());
+        return row == null || (row.job().hasEndedAs(job) && row.extents().count() < pieces);
     }
 
     synchronized boolean isFull(AnalystId analyst, int moreJobs) {
@@ -207,6 +215,25 @@ final class JobTable {
                     dropRecovery(row).without(Document.OUTPUTS).documents(),
                     entry.attachments());
             makeRoom(row.job().analyst(), time);
+        }
+    }
+
+    private void restore(Command.Restore restore, LedgerEntry entry) throws IOException {
+        Job job = restore.job();
+        Row row = ended.get(job.id());
+        if (row == null && restore.document() == Document.REQUEST && restore.index() == 0) {
+            if (unfinished.containsKey(job.id())) {
+                dropRecovery(unfinished.get(job.id()));
+            }
+            boolean reused = requested(job.analyst(), job.requestId())
+                    .filter(holder -> !holder.id().equals(job.id()))
+                    .isPresent();
+            write(reused ? job.withoutRequestId() : job, Map.of(), entry.attachments());
+        } else if (row != null
+                && row.job().hasEndedAs(job)
+                && row.extents(restore.document()).count() == restore.index()) {
+            ended.remove(row);
+            write(row.job(), row.documents(), entry.attachments());
         }
     }
 

@@ -16,7 +16,11 @@ enum PeerCall {
     /** For a sound copy of a piece of a document. */
     PIECE,
     /** For a {@link StateDigest}. */
-    DIGEST;
+    DIGEST,
+    /** For those of the caller's ended jobs that the peer lacks. */
+    OFFER,
+    /** To commit a {@link Command.Restore}, if the peer leads. */
+    RESTORE;
 
     private static final int MAX_BYTES = 16 << 20;
 

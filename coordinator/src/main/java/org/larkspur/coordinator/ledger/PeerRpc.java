@@ -43,6 +43,7 @@ final class PeerRpc implements RaftServerRpc {
     private final RecoveryGuard recoveryGuard;
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
+    private final ResultTransfer results;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
@@ -56,7 +57,9 @@ final class PeerRpc implements RaftServerRpc {
             RecoveryGuard recoveryGuard,
             LedgerMachine machine,
             LedgerFolder folder,
+            ResultTransfer results,
             BooleanSupplier silent) {
+        this.results = results;
         this.silent = silent;
         this.server = server;
         this.clients = clients;
@@ -126,6 +129,8 @@ final class PeerRpc implements RaftServerRpc {
                 reportFor(new String(request, StandardCharsets.UTF_8)).encode();
             case PIECE -> Scrubber.readForPeer(machine, request);
             case DIGEST -> StateComparison.answer(machine, recoveryGuard.isOver() && !silent.getAsBoolean());
+            case OFFER -> results.answerOffers(request);
+            case RESTORE -> results.answerRestore(request);
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();

@@ -62,6 +62,7 @@ final class Replica implements Closeable {
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
     private Scrubber scrubber;
+    private ResultTransfer results;
     private volatile StateComparison comparison;
     private RaftServer server;
     private RaftServer.Division raft;
@@ -84,7 +85,7 @@ final class Replica implements Closeable {
             scrubber = new Scrubber(machine, clients.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
-            comparison = new StateComparison(machine, clients.values(), folder);
+            comparison = new StateComparison(machine, clients.values(), results, folder);
             own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
             watchProgress();
         } catch (IOException | RuntimeException e) {
@@ -276,13 +277,14 @@ final class Replica implements Closeable {
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
         machine = new LedgerMachine(config, recoveryGuard);
+        results = new ResultTransfer(machine, clients.values(), this::append);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder.root()))
                 .setParameters(PeerRpcType.parameters(
-                        built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine, folder, this::isSilent)))
+                        built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine, folder, results, this::isSilent)))
                 .setStateMachine(machine)
                 .build();
         own(server);

@@ -2,10 +2,10 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out whether this coordinator's state differs from the others' after the same entry. Raft compares only logs, so a
  * wrong state under a snapshot would last for ever. It takes a majority that agrees with itself to outvote this one.
+ * The majority may be wrong, so it is first given the results that it lacks.
  */
 final class StateComparison {
     private static final Logger LOG = LoggerFactory.getLogger(StateComparison.class);
@@ -20,10 +21,12 @@ final class StateComparison {
     private final LedgerMachine machine;
     private final Collection<PeerClient> peers;
     private final LedgerFolder folder;
-    private StateDigest confirmed;
+    private final ResultTransfer results;
+    private StateDigest settled;
     private volatile boolean outvoted;
 
-    StateComparison(LedgerMachine machine, Collection<PeerClient> peers, LedgerFolder folder) {
+    StateComparison(LedgerMachine machine, Collection<PeerClient> peers, ResultTransfer results, LedgerFolder folder) {
+        this.results = results;
         this.machine = machine;
         this.peers = peers;
         this.folder = folder;
@@ -43,34 +46,67 @@ final class StateComparison {
                 .getBytes(StandardCharsets.US_ASCII);
     }
 
-    void compare() {
+    void compare() throws InterruptedException {
         StateDigest own = machine.digest().orElse(null);
-        if (own == null || own == confirmed || outvoted) {
+        if (own == null || own == settled || outvoted) {
             return;
         }
-        List<String> others = new ArrayList<>();
+        Map<PeerClient, String> others = askPeers();
+        if (isMajority(1 + Collections.frequency(others.values(), own.text()))) {
+            settled = own;
+        } else if (outvotes(others.values(), own)) {
+            // Asked again, since a transfer takes time, in which one of them may itself have been outvoted.
+            if (giveResults(others, own) && outvotes(askPeers().values(), own)) {
+                giveWay(own, others.values());
+            }
+        } else if (others.values().stream().filter(own::contradicts).count() == peers.size()) {
+            LOG.error("no majority of the coordinators agrees on their jobs: {} and {}", own.text(), others.values());
+            if (giveResults(others, own)) {
+                settled = own;
+            }
+        }
+    }
+
+    private Map<PeerClient, String> askPeers() {
+        Map<PeerClient, String> digests = new HashMap<>();
         for (PeerClient peer : peers) {
             try {
-                others.add(new String(peer.call(PeerCall.DIGEST, new byte[0]), StandardCharsets.US_ASCII));
+                digests.put(peer, new String(peer.call(PeerCall.DIGEST, new byte[0]), StandardCharsets.US_ASCII));
             } catch (IOException e) {
                 LOG.debug("a peer could not be asked for its digest", e);
             }
         }
-        if (isMajority(1 + Collections.frequency(others, own.text()))) {
-            confirmed = own;
-        } else if (others.stream()
-                .anyMatch(other -> own.contradicts(other) && isMajority(Collections.frequency(others, other)))) {
-            LOG.error(
-                    "the other coordinators agree on their jobs, and this one differs: {} against {}",
-                    own.text(),
-                    others);
-            try {
-                Durable.write(folder.outvoted(), own.text().getBytes(StandardCharsets.US_ASCII));
-            } catch (IOException e) {
-                LOG.error("{} cannot be written, so the next start will find the same", folder.outvoted(), e);
+        return digests;
+    }
+
+    private boolean outvotes(Collection<String> others, StateDigest own) {
+        return others.stream()
+                .anyMatch(other -> own.contradicts(other) && isMajority(Collections.frequency(others, other)));
+    }
+
+    private boolean giveResults(Map<PeerClient, String> others, StateDigest own) throws InterruptedException {
+        try {
+            for (Map.Entry<PeerClient, String> other : others.entrySet()) {
+                if (own.contradicts(other.getValue())) {
+                    results.giveTo(other.getKey());
+                }
             }
-            outvoted = true;
+            return true;
+        } catch (IOException e) {
+            LOG.warn("this ledger differs from the others, and cannot yet give them its results: {}", e.getMessage());
+            return false;
         }
+    }
+
+    private void giveWay(StateDigest own, Collection<String> others) {
+        LOG.error(
+                "the other coordinators agree on their jobs, and this one differs: {} against {}", own.text(), others);
+        try {
+            Durable.write(folder.outvoted(), own.text().getBytes(StandardCharsets.US_ASCII));
+        } catch (IOException e) {
+            LOG.error("{} cannot be written, so the next start will find the same", folder.outvoted(), e);
+        }
+        outvoted = true;
     }
 
     private boolean isMajority(int coordinators) {

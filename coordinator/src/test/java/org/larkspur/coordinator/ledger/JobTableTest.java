@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.JobId;
 class JobTableTest {
     private static final AnalystId ADA = new AnalystId("ada");
     private static final JobId JOB = new JobId("job");
+    private static final Job LOST = new Job(JOB, ADA, "job", 1, 1, 2, Job.Outcome.COMPLETED, 3);
 
     @TempDir
     Path folder;
@@ -141,6 +142,67 @@ class JobTableTest {
         assertThat(restored.image().rows()).isEqualTo(table.image().rows());
         assertThat(restored.requested(ADA, "a")).isPresent();
         assertThat(restored.valuesWithPrefix("site/").get("site/a")).containsExactly(1, 2);
+    }
+
+    @Test
+    void aRestoredJobTakesEachPieceOnceAndInOrder() throws IOException {
+        restore(Document.OUTPUTS, 0, "too early");
+        restore(Document.REQUEST, 0, "script");
+        restore(Document.OUTPUTS, 0, "ab");
+        restore(Document.OUTPUTS, 2, "too early");
+        assertThat(table.lacks(LOST, 3)).isTrue();
+
+        restore(Document.REQUEST, 0, "script");
+        restore(Document.OUTPUTS, 0, "ab");
+        restore(Document.OUTPUTS, 1, "c");
+
+        assertThat(table.lacks(LOST, 3)).isFalse();
+        assertThat(table.row(JOB).orElseThrow().extents(Document.OUTPUTS).map(Extent::length))
+                .containsExactly(2, 1);
+        assertThat(table.jobsOf(ADA)).containsExactly(LOST);
+        assertThat(table.requested(ADA, "job")).contains(LOST);
+    }
+
+    @Test
+    void aRestoredJobLeavesItsRequestIdToOneThatHasUsedItSince() throws IOException {
+        apply(new Command.Accept(new JobId("later"), ADA, "job", 9));
+
+        restore(Document.REQUEST, 0, "script");
+        restore(Document.OUTPUTS, 0, "ab");
+
+        assertThat(table.lacks(LOST, 2)).isFalse();
+        assertThat(table.requested(ADA, "job").orElseThrow().id().name()).isEqualTo("later");
+    }
+
+    @Test
+    void aRestoredJobEndsOneThatIsRunning() throws IOException {
+        accept(JOB);
+        apply(new Command.Start(attempt(1), 2));
+        apply(new Command.Extend(attempt(1)), "begun");
+
+        restore(Document.REQUEST, 0, "script");
+        apply(new Command.Complete(attempt(1), 9), "late");
+
+        assertThat(table.jobsOf(ADA)).containsExactly(LOST);
+        assertThat(table.row(JOB).orElseThrow().extents(Document.OUTPUTS)).isEmpty();
+    }
+
+    @Test
+    void aJobThatHasEndedOtherwiseIsNotRestored() throws IOException {
+        end("job", 9, "result");
+        JobTable.Row ended = table.row(JOB).orElseThrow();
+
+        restore(Document.REQUEST, 0, "script");
+        restore(Document.OUTPUTS, 1, "more");
+
+        assertThat(table.row(JOB)).contains(ended);
+        assertThat(table.lacks(LOST, 5)).isFalse();
+    }
+
+    private void restore(Document document, int index, String piece) throws IOException {
+        Map<Document, byte[]> attached = Map.of(document, piece.getBytes(StandardCharsets.UTF_8));
+        table.apply(
+                LedgerEntry.decode(new LedgerEntry(-1, new Command.Restore(LOST, document, index), attached).encode()));
     }
 
     private List<String> kept() {

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,7 +82,6 @@ class StateComparisonTest {
     }
 
     @Test
-    @KnownIssue("L1: a wrong state that has reached two of three ledgers outvotes the right one")
     void aResultThatOnlyOneLedgerStillHasIsKept() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Node sound = cluster.nodes.getFirst();
@@ -94,13 +95,64 @@ class StateComparisonTest {
         }
     }
 
+    @Test
+    void threeLedgersThatAllDifferGiveEachOtherTheirResults() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            List<String> ids = IntStream.range(0, 3)
+                    .mapToObj(seed -> cluster.leader().ada().complete(seed, 3000))
+                    .toList();
+            restartWithRowsMissing(
+                    cluster,
+                    cluster.nodes,
+                    (node, job) -> !job.id().name().equals(ids.get(cluster.nodes.indexOf(node))));
+
+            for (Node node : cluster.nodes) {
+                await().atMost(Coordinators.PATIENCE).until(node.ledger.replica()::hasCaughtUp);
+                for (int seed = 0; seed < 3; seed++) {
+                    JobId id = new JobId(ids.get(seed));
+                    await().atMost(Coordinators.PATIENCE).until(() -> node.ledger.pieces(id, Document.REPORT) > 0);
+                    node.ada().assertDrawn(id.name(), seed, 3000);
+                }
+            }
+        }
+    }
+
+    @Test
+    @KnownIssue("L1: an unfinished job that only the outvoted ledger knows is set aside with it")
+    void anUnfinishedJobThatOnlyOneLedgerStillHasIsKept() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node sound = cluster.nodes.getFirst();
+            List<Node> fed = cluster.others(sound);
+            JobId id = new JobId(cluster.leader().ada().submit("{'script': 'hold'}"));
+            restartWithRowsMissing(cluster, fed, (_, _) -> true);
+
+            await().atMost(Coordinators.PATIENCE)
+                    .until(() -> hasStopped(sound)
+                            || fed.stream().allMatch(node -> node.ledger.job(id).isPresent()));
+
+            assertThat(fed).allMatch(node -> node.ledger.job(id).isPresent());
+        }
+    }
+
     /** As an earlier release left a ledger that was fed a deposed leader's entries, and then took a snapshot. */
     private static String restartWithAResultMissingAt(Coordinators cluster, List<Node> fed) throws IOException {
         String id = cluster.leader().ada().complete(1, 10);
         for (Node node : cluster.nodes) {
             await().atMost(Coordinators.PATIENCE).until(() -> hasResult(node, id));
         }
+        restartWithRowsMissing(cluster, fed, (_, _) -> true);
+        return id;
+    }
+
+    private static void restartWithRowsMissing(Coordinators cluster, List<Node> fed, BiPredicate<Node, Job> missing)
+            throws IOException {
+        long applied = cluster.nodes.stream()
+                .mapToLong(node -> node.ledger.replica().info().getLastAppliedIndex())
+                .max()
+                .orElseThrow();
         for (Node node : fed) {
+            await().atMost(Coordinators.PATIENCE)
+                    .until(() -> node.ledger.replica().info().getLastAppliedIndex() >= applied);
             await().atMost(Coordinators.PATIENCE)
                     .until(() -> node.ledger.replica().machine().takeSnapshot() >= 0);
             // Nobody is to need this snapshot.
@@ -117,13 +169,14 @@ class StateComparisonTest {
             Path snapshot = LedgerFolder.in(node.stateDir).snapshot();
             TermIndex last = Snapshots.newestIn(snapshot).orElseThrow();
             JobTable.Image image = Snapshots.readImage(snapshot, last);
-            Snapshots.writeImage(
-                    snapshot, last, new JobTable.Image(image.term(), List.of(), image.values(), image.clock()));
+            List<JobTable.Row> kept = image.rows().stream()
+                    .filter(row -> !missing.test(node, row.job()))
+                    .toList();
+            Snapshots.writeImage(snapshot, last, new JobTable.Image(image.term(), kept, image.values(), image.clock()));
         }
         for (Node node : cluster.nodes) {
             node.start();
         }
-        return id;
     }
 
     private static byte[] digestGivenBy(Node node) throws IOException, InterruptedException {
