@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.jobs;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -114,6 +115,8 @@ final class JobMemory {
                 waiting.add(account);
                 if (overdrawn == null) {
                     grantOverdraft();
+                } else if (mayTakeOver(account)) {
+                    overdraw(account);
                 }
                 if (overdrawn != account) {
                     account.giveUp.run();
@@ -128,16 +131,28 @@ final class JobMemory {
 
     /** At most one job is huge, and it may always overdraw, so some job can always go on. */
     private void grantOverdraft() {
-        for (Account next : waiting) {
-            if ((next.share.hugeJobs == 0 || isHuge(next.held))
-                    && (overdrawn == null || next.share.lastOverdraft < overdrawn.share.lastOverdraft)) {
-                overdrawn = next;
-            }
-        }
-        if (overdrawn != null) {
-            overdrawn.share.lastOverdraft = ++overdrafts;
-            notifyAll();
-        }
+        waiting.stream()
+                .filter(this::mayOverdraw)
+                .min(Comparator.comparingLong(next -> next.share.lastOverdraft))
+                .ifPresent(this::overdraw);
+    }
+
+    private boolean mayOverdraw(Account account) {
+        return account.share.hugeJobs == 0 || isHuge(account.held);
+    }
+
+    /**
+     * A job that is beyond only its analyst's share takes none of the heap's room for an overdraft. That room then goes to
+     * an analyst who holds less, and the job waits like any other if it grows again.
+     */
+    private boolean mayTakeOver(Account account) {
+        return used <= roomForLargeJobs() && account.share.held < overdrawn.share.held && mayOverdraw(account);
+    }
+
+    private void overdraw(Account account) {
+        overdrawn = account;
+        account.share.lastOverdraft = ++overdrafts;
+        notifyAll();
     }
 
     /** The overdraft is not held against the others: the heap has room for one job beside the limit. */

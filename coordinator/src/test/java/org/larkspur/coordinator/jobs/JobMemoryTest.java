@@ -179,14 +179,20 @@ class JobMemoryTest {
     }
 
     @Test
-    @KnownIssue(
-            "H18: a job that needs more than is free waits for another analyst's overdrawn job, however long it runs")
     void oneAnalystsLongJobsLeaveRoomForAnothersLargeJob() {
         for (int job = 0; job < 110; job++) {
             startGreedy(CELLS / 20);
         }
 
         assertThat(goesAhead(ofAnyone(), CELLS / 2)).isTrue();
+    }
+
+    @Test
+    @KnownIssue("H18: a job that needs more than is free waits while another's is overdrawn, however long that runs")
+    void aLargeJobGoesAheadOfOneThatHasOverdrawnForLong() {
+        startGreedy(CELLS);
+
+        assertThat(goesAhead(ofAnyone(), CELLS)).isTrue();
     }
 
     private void startGreedy(int cells) {
