@@ -18,6 +18,7 @@ import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -38,11 +39,15 @@ public final class PlannedRun {
     private final NodeExecutor executor;
     private final Deque<NodeExecutor.Step> open = new ArrayDeque<>();
     private final List<NodeExecutor.Step> asking = new ArrayList<>();
+    /** Stands for the rewrites in the job's account, which must not keep them alive. */
+    private final Object rewrites;
+
     private Progress.Finished finished;
     private long rounds;
     private UnaryOperator<Demand> listener = demand -> demand;
 
-    PlannedRun(Execution execution, Rounding rounding, Lowering lowering, Replanner replanner) {
+    PlannedRun(Execution execution, Rounding rounding, Lowering lowering, Replanner replanner, Object rewrites) {
+        this.rewrites = rewrites;
         this.execution = execution;
         this.lowering = lowering;
         this.replanner = replanner;
@@ -182,6 +187,7 @@ public final class PlannedRun {
                     CallSite origin = CallSite.of(demand.line(), demand.fragment());
                     Aggregate aggregate = lowering.lower(origin, demand.fragment(), replanner.stages());
                     executor.start(demand, replanner.route(aggregate)).ifPresent(open::add);
+                    PlanningBudget.hold(rewrites, lowering.bytesRemembered());
                 }
             }
         }

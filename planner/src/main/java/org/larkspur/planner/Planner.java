@@ -1,6 +1,7 @@
 package org.larkspur.planner;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ public final class Planner {
     private final Duration timeLimit;
     private final Replanner.Memory memory;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
+    /** What stands in the job's account for the rewrites of each run, from the last exact one on. */
+    private final List<Object> chargedRuns = new ArrayList<>();
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
         this(script, args, catalog, conditions, PlanningBudget.TIME_LIMIT);
@@ -107,7 +110,14 @@ public final class Planner {
         Execution execution =
                 script.start(args, catalog, rounding, plan.forcing().speculation());
         Lowering lowering = new Lowering(groups, rounding);
-        return new PlannedRun(execution, rounding, lowering, new Replanner(plan, lowering, memory, rounding.isExact()));
+        Replanner replanner = new Replanner(plan, lowering, memory, rounding.isExact());
+        // A run is kept, even once it has ended, until the check that it belongs to is over. Each begins with an exact run.
+        if (rounding.isExact()) {
+            chargedRuns.forEach(earlier -> PlanningBudget.hold(earlier, 0));
+            chargedRuns.clear();
+        }
+        chargedRuns.add(new Object());
+        return new PlannedRun(execution, rounding, lowering, replanner, chargedRuns.getLast());
     }
 
     /** Empty if the rehearsal shows nothing of what is to come. If it fails, the run will too, and say why. */

@@ -44,6 +44,24 @@ class ChargedMemoryTest {
         assertThat(heldDuringATrip).isGreaterThanOrEqualTo(cells);
     }
 
+    /** The loop is answered from one table, so the rewrites keep each turn's coefficients, in each of three runs. */
+    @Test
+    void whatTheRewritesOfARunningJobRememberIsCharged() throws InterruptedException {
+        int turns = 40;
+        int cellsOfW = 2 * 5000;
+        String loop = "W = matrix(0.1, 2, 5000); for (i in 1:%d) W = W - t(X) %%*%% (X %%*%% W - 1) / 1e10; B = sum(W)";
+
+        long[] mostAfterPlanning = {0};
+        MemoryAccount account = (part, cells) -> {
+            parts.put(part, cells);
+            mostAfterPlanning[0] = consortium.received.isEmpty() ? 0 : Math.max(mostAfterPlanning[0], held());
+        };
+
+        var _ = ScopedValue.where(MemoryAccount.OF_JOB, account).call(() -> scripts.run(loop.formatted(turns)));
+
+        assertThat(mostAfterPlanning[0]).isGreaterThan(3L * turns * cellsOfW);
+    }
+
     private void run(String script) throws InterruptedException {
         consortium.beforeEachTrip = () -> heldDuringATrip = Math.max(heldDuringATrip, held());
         var _ = job.call(() -> scripts.run(script));

@@ -18,7 +18,7 @@ public final class PlanningBudget {
 
     private static final ScopedValue<PlanningBudget> CURRENT = ScopedValue.newInstance();
 
-    private final Set<Class<?>> parts = new HashSet<>();
+    private final Set<Object> parts = new HashSet<>();
     private final long limitNanos;
     private final long cpuAtStart = cpuNanos();
     private long cannotEndBefore;
@@ -49,7 +49,7 @@ public final class PlanningBudget {
     }
 
     /** Says how much one part of the planner holds now, and waits if there is no room. A planning's end gives it back. */
-    public static void hold(Class<?> part, long bytes) {
+    public static void hold(Object part, long bytes) {
         if (CURRENT.isBound()) {
             CURRENT.get().parts.add(part);
         }

@@ -46,6 +46,10 @@ public final class HoistGram {
         this.forms = new LinearForms(traits, groups);
     }
 
+    public long cellsRemembered() {
+        return forms.cellsRemembered();
+    }
+
     public Optional<Bilinear> apply(Fragment fragment) {
         return switch (fragment) {
             case Fragment.Cross(Cohort cohort, RowExpr left, RowExpr right) ->

@@ -44,6 +44,10 @@ final class LinearForms {
         return forms.of(expr);
     }
 
+    long cellsRemembered() {
+        return forms.cells();
+    }
+
     /** The score inside a link needs no form, which would cost a pass over its coefficients in every iteration. */
     private static boolean isNonlinearFunction(RowExpr node) {
         return node.op() instanceof RowOp.Unary(UnaryOp function) && function != UnaryOp.NEGATE;

@@ -104,6 +104,11 @@ public final class Lowering {
         return groups;
     }
 
+    /** What the rewrites remember of earlier aggregates, with the factors of their recipes. */
+    public long bytesRemembered() {
+        return Double.BYTES * (traits.cellsOfFactors() + rules.cellsRemembered() + hoistGram.cellsRemembered());
+    }
+
     public double understatement() {
         return rules.understatement();
     }

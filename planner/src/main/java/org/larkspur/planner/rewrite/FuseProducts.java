@@ -58,6 +58,10 @@ public final class FuseProducts implements Rule {
         return nodes.of(expr).sum.expr;
     }
 
+    long cellsRemembered() {
+        return nodes.cells();
+    }
+
     /** At most how many times larger a term of the script's products has been than the fused term, and so its rounding. */
     public double understatement() {
         return understatement;

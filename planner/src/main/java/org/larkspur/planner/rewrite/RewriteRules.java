@@ -61,6 +61,10 @@ public final class RewriteRules {
         return value;
     }
 
+    public long cellsRemembered() {
+        return fusion.cellsRemembered();
+    }
+
     public double understatement() {
         return fusion.understatement();
     }

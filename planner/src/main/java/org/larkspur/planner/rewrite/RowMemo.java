@@ -36,6 +36,9 @@ public final class RowMemo<T> {
     /** A node that is remembered keeps its factor alive. */
     private long cellsOfYoungFactors;
 
+    private long oldCells;
+    private long cellsOfOldFactors;
+
     /** @param rule is given a node and the results for its inputs, and never returns null */
     public RowMemo(BiFunction<RowExpr, List<T>, T> rule) {
         this(rule, _ -> 0);
@@ -58,6 +61,16 @@ public final class RowMemo<T> {
         return youngCells < MOST_CELLS;
     }
 
+    /** Of the results that it remembers. */
+    public long cells() {
+        return youngCells + oldCells;
+    }
+
+    /** Of the factors that it keeps alive, which other memos of the same recipes share. */
+    public long cellsOfFactors() {
+        return cellsOfYoungFactors + cellsOfOldFactors;
+    }
+
     /** Whether these memos, which may each have walked one long recipe, should be given up before another is begun. */
     static boolean areTooLarge(Collection<? extends RowMemo<?>> memos) {
         long nodes = 0;
@@ -75,6 +88,8 @@ public final class RowMemo<T> {
         if (young.size() > GENERATION || Math.max(youngCells, cellsOfYoungFactors) > CELLS_OF_A_GENERATION) {
             old = young;
             young = new HashMap<>();
+            oldCells = youngCells;
+            cellsOfOldFactors = cellsOfYoungFactors;
             youngCells = 0;
             cellsOfYoungFactors = 0;
         }
