@@ -16,6 +16,8 @@ side in both. We follow the majority, which is right after a single fault. Joini
 that have since been used again. With all three wrong there is nothing to compare. An odd leader may also answer from its wrong state for the second or two before it is found out.
 If it led under the earlier release, it may have completed a job that only it knew of. That result, too, is then only in `damaged-N`.
 
-**Tests.** `StateComparisonTest`. Its `aResultThatOnlyOneLedgerStillHasIsKept` is expected to fail.
+[Results are now kept all the same](1111-ledgers-that-differ-share-their-results.md).
+
+**Tests.** `StateComparisonTest`.
 
 **Cost.** One hash of all rows a minute, beside the thread that applies entries. A new call between coordinators, in protocol version 3.

@@ -16,3 +16,4 @@ Of the kind of H6. Found by [the second check](1000-a-second-check.md).
 
 The stop can wait for the disk before it gets there. `Ledger.close` joins the watcher, which needs the `Dispatcher`'s lock. That is held while a queued job is started, which needs
 `JobTable`'s lock, and a write to a pack holds that. With the table's lock held by hand and one job queued, nobody else led within 20 s. The leader should fall silent as soon as the stall is noticed.
+[It now does](1110-a-stalled-leader-falls-silent-at-once.md).

@@ -111,7 +111,8 @@ public final class Planner {
                 script.start(args, catalog, rounding, plan.forcing().speculation());
         Lowering lowering = new Lowering(groups, rounding);
         Replanner replanner = new Replanner(plan, lowering, memory, rounding.isExact());
-        // A run is kept, even once it has ended, until the check that it belongs to is over. Each begins with an exact run.
+        // A run is kept, even once it has ended, until the check that it belongs to is over. Each begins with an exact
+        // run.
         if (rounding.isExact()) {
             chargedRuns.forEach(earlier -> PlanningBudget.hold(earlier, 0));
             chargedRuns.clear();

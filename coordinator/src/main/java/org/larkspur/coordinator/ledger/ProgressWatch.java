@@ -30,8 +30,7 @@ final class ProgressWatch {
             if (!stalled && duty.isOverdue()) {
                 // Before the message, which may be bound for the same disk.
                 stalled = true;
-                LOG.error(
-                        "the ledger has failed to {} for {} s", duty.work, duty.checks * BETWEEN_CHECKS.toSeconds());
+                LOG.error("the ledger has failed to {} for {} s", duty.work, duty.checks * BETWEEN_CHECKS.toSeconds());
             }
         }
     }

@@ -283,8 +283,8 @@ final class Replica implements Closeable {
                 .setGroup(RaftGroup.valueOf(GROUP, members))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder.root()))
-                .setParameters(PeerRpcType.parameters(
-                        built -> new PeerRpc(built, clients, peerMarks, recoveryGuard, machine, folder, results, this::isSilent)))
+                .setParameters(PeerRpcType.parameters(built -> new PeerRpc(
+                        built, clients, peerMarks, recoveryGuard, machine, folder, results, this::isSilent)))
                 .setStateMachine(machine)
                 .build();
         own(server);

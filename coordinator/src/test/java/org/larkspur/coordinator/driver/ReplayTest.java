@@ -49,6 +49,18 @@ class ReplayTest {
     }
 
     @Test
+    void theNextLeaderDrawsTheSameRandomNumbersThoughTheScriptGivesNoSeed() throws Exception {
+        String noisy = "for (i in 1:20) B = B + t(X) %*% (y - tanh(X %*% B)) / 1e4 + rand(rows = 8, cols = 1) / 100\n";
+        Matrix undisturbed = scripts.run(noisy, STEPPED);
+        int trips = consortium.roundTrips;
+
+        loseTheLeader(noisy, new RecoveryLog(), 12);
+
+        assertThat(run(noisy, resumed(-1))).isEqualTo(undisturbed);
+        assertThat(consortium.roundTrips).isEqualTo(trips - 12);
+    }
+
+    @Test
     void aCarriedVectorIsRebuiltOnceFromItsRecipe() throws Exception {
         Matrix undisturbed = scripts.run(CARRIED, STEPPED);
         int trips = consortium.roundTrips;

@@ -1,0 +1,15 @@
+# H18: an overdraft that the heap did not need
+
+**How it showed.** One analyst ran many long jobs of a modest size. Another's large job waited for as long as they ran, though the heap was mostly free.
+
+**Cause.** One job at a time may overdraw. The first analyst's next job took that right only because their own share was used up, and kept it to its end.
+
+**Fix.** While all that is held, the overdraft included, fits in the room for large jobs, an analyst who holds less takes the overdraft over. The job that had
+it keeps its memory, and waits like any other if it grows again.
+
+**What remains.** If the overdrawn job does take more than that room, a second job that needs more than is free waits for it, for up to the 48 hours that a job
+may run. The heap cannot promise both their maximum. A cure would have to stop the first and replay it later, and was not built.
+
+**Tests.** `JobMemoryTest.oneAnalystsLongJobsLeaveRoomForAnothersLargeJob`. The one after it is expected to fail.
+
+**Cost.** Nothing but that wait of the job which gave way.
