@@ -4,7 +4,7 @@ None of these changed the code.
 
 | Lead | Verdict |
 |---|---|
-| The comparison of states sets a sound ledger aside | Not found. Three runs of 150 s had 93 faults under load: restarts of one and of all, cuts, empty and old disks, and damaged logs and images, with a snapshot every 64 entries. In one, results were dropped for room all the time. Nobody was outvoted, and the 2,424 results of the other two were right at all three coordinators. No wall clock enters the digest. A false alarm would now also [hand its results over](1111-ledgers-that-differ-share-their-results.md) |
+| The comparison of states sets a sound ledger aside | Not found. Three runs of 150 s had 93 faults under load: restarts of one and of all, cuts, empty and old disks, and damaged logs and images, with a snapshot every 64 entries. In one, results were dropped for room all the time. The 2,424 results of the other two were right at all three coordinators. Nobody was outvoted, there or after an upgrade of three ledgers from the previous release, with 1,700 jobs, a snapshot, and one of them behind. No wall clock enters the digest. A false alarm would now also [hand its results over](1111-ledgers-that-differ-share-their-results.md) |
 | The snapshot after 512 MiB of log has no test | `SnapshotTriggerTest` |
 | The reading back of an image has no test | Only `UncachedFileTest`, of the call that it makes. We have no file that syncs and then gives other bytes |
 | `rand` draws other numbers under the next leader | No bug. Without a seed, the script's nth call always gets the same one. `ReplayTest` now shows that |

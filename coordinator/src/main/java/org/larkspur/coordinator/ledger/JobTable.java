@@ -108,10 +108,10 @@ final class JobTable {
                 .map(Row::job);
     }
 
-    /** Whether {@link Command.Restore} has something to add here, for an ended job that has so many pieces elsewhere. */
-    synchronized boolean lacks(Job job, long pieces) {
+    /** Whether {@link Command.Restore} has something to add here, for a job that has ended elsewhere. */
+    synchronized boolean lacks(Job job) {
         Row row = ended.get(job.id());
-        return row == null || (row.job().hasEndedAs(job) && row.extents().count() < pieces);
+        return row == null || isPartlyRestored(row, job);
     }
 
     synchronized boolean isFull(AnalystId analyst, int moreJobs) {
@@ -230,11 +230,16 @@ final class JobTable {
                     .isPresent();
             write(reused ? job.withoutRequestId() : job, Map.of(), entry.attachments());
         } else if (row != null
-                && row.job().hasEndedAs(job)
+                && isPartlyRestored(row, job)
                 && row.extents(restore.document()).count() == restore.index()) {
             ended.remove(row);
             write(row.job(), row.documents(), entry.attachments());
         }
+    }
+
+    /** The report is restored last, and a job that has one never changes. */
+    private static boolean isPartlyRestored(Row row, Job job) {
+        return row.job().hasEndedAs(job) && !row.documents().containsKey(Document.REPORT);
     }
 
     private Stream<Row> rows() {

@@ -33,8 +33,6 @@ final class ResultTransfer {
     private static final List<Document> DOCUMENTS =
             List.of(Document.REQUEST, Document.PLAN, Document.OUTPUTS, Document.REPORT);
 
-    private record Offer(Job job, long pieces) {}
-
     private final LedgerMachine machine;
     private final Collection<PeerClient> peers;
     private final Function<LedgerEntry, CompletableFuture<Long>> append;
@@ -50,15 +48,15 @@ final class ResultTransfer {
 
     /** Returns once that peer has every job which had ended here at the call, and which can still be read. */
     void giveTo(PeerClient peer) throws IOException, InterruptedException {
-        List<Offer> ended = machine.table().image().rows().stream()
-                .filter(row -> row.job().hasEnded())
-                .map(row -> new Offer(row.job(), row.extents().count()))
+        List<Job> ended = machine.table().image().rows().stream()
+                .map(JobTable.Row::job)
+                .filter(Job::hasEnded)
                 .toList();
         for (int from = 0; from < ended.size(); from += OFFERS_IN_A_CALL) {
-            List<Offer> given = new ArrayList<>();
-            for (Offer offer : lackingAt(peer, ended.subList(from, Math.min(from + OFFERS_IN_A_CALL, ended.size())))) {
-                if (restore(offer.job())) {
-                    given.add(offer);
+            List<Job> given = new ArrayList<>();
+            for (Job job : lackingAt(peer, ended.subList(from, Math.min(from + OFFERS_IN_A_CALL, ended.size())))) {
+                if (restore(job)) {
+                    given.add(job);
                 }
             }
             awaitApplied(peer, given);
@@ -67,8 +65,8 @@ final class ResultTransfer {
 
     /** Answers with those of a peer's offers that this ledger lacks. */
     byte[] answerOffers(byte[] request) throws IOException {
-        return LedgerEntry.JSON.writeValueAsBytes(Stream.of(LedgerEntry.JSON.readValue(request, Offer[].class))
-                .filter(offer -> machine.table().lacks(offer.job(), offer.pieces()))
+        return LedgerEntry.JSON.writeValueAsBytes(Stream.of(LedgerEntry.JSON.readValue(request, Job[].class))
+                .filter(machine.table()::lacks)
                 .toList());
     }
 
@@ -77,12 +75,12 @@ final class ResultTransfer {
         return new byte[commitHere(LedgerEntry.decode(ByteString.copyFrom(request))) ? 1 : 0];
     }
 
-    private static List<Offer> lackingAt(PeerClient peer, List<Offer> offers) throws IOException {
+    private static List<Job> lackingAt(PeerClient peer, List<Job> offers) throws IOException {
         byte[] reply = peer.call(PeerCall.OFFER, LedgerEntry.JSON.writeValueAsBytes(offers));
-        return List.of(LedgerEntry.JSON.readValue(reply, Offer[].class));
+        return List.of(LedgerEntry.JSON.readValue(reply, Job[].class));
     }
 
-    private static void awaitApplied(PeerClient peer, List<Offer> given) throws IOException, InterruptedException {
+    private static void awaitApplied(PeerClient peer, List<Job> given) throws IOException, InterruptedException {
         for (int offers = 1; !given.isEmpty() && !lackingAt(peer, given).isEmpty(); offers++) {
             if (offers == MOST_OFFERS) {
                 throw new IOException("a peer has yet to apply the jobs that it was given");

@@ -150,13 +150,15 @@ class JobTableTest {
         restore(Document.REQUEST, 0, "script");
         restore(Document.OUTPUTS, 0, "ab");
         restore(Document.OUTPUTS, 2, "too early");
-        assertThat(table.lacks(LOST, 3)).isTrue();
+        assertThat(table.lacks(LOST)).isTrue();
 
         restore(Document.REQUEST, 0, "script");
         restore(Document.OUTPUTS, 0, "ab");
         restore(Document.OUTPUTS, 1, "c");
+        restore(Document.REPORT, 0, "report");
+        restore(Document.OUTPUTS, 2, "too late");
 
-        assertThat(table.lacks(LOST, 3)).isFalse();
+        assertThat(table.lacks(LOST)).isFalse();
         assertThat(table.row(JOB).orElseThrow().extents(Document.OUTPUTS).map(Extent::length))
                 .containsExactly(2, 1);
         assertThat(table.jobsOf(ADA)).containsExactly(LOST);
@@ -168,9 +170,9 @@ class JobTableTest {
         apply(new Command.Accept(new JobId("later"), ADA, "job", 9));
 
         restore(Document.REQUEST, 0, "script");
-        restore(Document.OUTPUTS, 0, "ab");
+        restore(Document.REPORT, 0, "report");
 
-        assertThat(table.lacks(LOST, 2)).isFalse();
+        assertThat(table.lacks(LOST)).isFalse();
         assertThat(table.requested(ADA, "job").orElseThrow().id().name()).isEqualTo("later");
     }
 
@@ -196,7 +198,7 @@ class JobTableTest {
         restore(Document.OUTPUTS, 1, "more");
 
         assertThat(table.row(JOB)).contains(ended);
-        assertThat(table.lacks(LOST, 5)).isFalse();
+        assertThat(table.lacks(LOST)).isFalse();
     }
 
     private void restore(Document document, int index, String piece) throws IOException {
