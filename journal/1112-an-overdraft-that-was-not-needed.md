@@ -7,7 +7,7 @@
 **Fix.** While all that is held, the overdraft included, fits in the room for large jobs, an analyst who holds less takes the overdraft over. The job that had
 it keeps its memory, and waits like any other if it grows again.
 
-**What remains.** If the overdrawn job does take more than that room, a second job that needs more than is free waits for it, for up to the 48 hours that a job
+**What remains.** If more than that room is held, a second job that needs more than is free waits for the overdrawn one, for up to the 48 hours that a job
 may run. The heap cannot promise both their maximum. A cure would have to stop the first and replay it later, and was not built.
 
 **Tests.** `JobMemoryTest.oneAnalystsLongJobsLeaveRoomForAnothersLargeJob`. The one after it is expected to fail.
