@@ -444,6 +444,11 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
 | [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
 | [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [1110](1110-a-stalled-leader-falls-silent-at-once.md) | H6: a stalled leader falls silent at once |
+| [1111](1111-ledgers-that-differ-share-their-results.md) | L1: ledgers that differ give each other their results |
+| [1112](1112-an-overdraft-that-was-not-needed.md) | H18: an overdraft that the heap did not need |
+| [1113](1113-what-the-rewrites-remember.md) | H1: what a running job's rewrites remember was charged to nobody |
+| [1114](1114-leads-about-the-coordinator.md) | Leads about the coordinator, and what came of them |
 | [1150](1150-a-page-that-the-disk-cannot-read.md) | A page that the disk cannot read |
 | [1151](1151-what-a-member-can-separate.md) | Sums that a member can take apart, and paths that it can choose |
 | [1152](1152-a-tied-row-in-the-estimated-error.md) | A tied row in the estimated error |
