@@ -26,7 +26,7 @@ final class Decoders {
         return switch (column.kind()) {
             case NUMBER -> text -> checked(number(text), text, "a number");
             case BOOLEAN -> text -> checked(zeroOrOne(number(text)), text, "true or false");
-            case DATE -> text -> checked(Dates.parse(text), text, "a date such as 2024-01-31");
+            case DATE -> text -> checked(date(text), text, "a date such as 2024-01-31");
             case TEXT -> {
                 Map<String, Double> codes = new HashMap<>();
                 for (int code = 1; code <= column.levels().size(); code++) {
@@ -70,6 +70,12 @@ final class Decoders {
             throw new ImportException(expected);
         }
         return value;
+    }
+
+    /** Databases write an open end as a date of infinity. */
+    private static double date(String text) {
+        double days = Dates.parse(text);
+        return Double.isNaN(days) && INFINITY.matcher(text).matches() ? number(text) : days;
     }
 
     private static double zeroOrOne(double value) {

@@ -7,7 +7,8 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -29,27 +30,32 @@ final class ParquetReader extends FormatReader {
     /** Rows are turned from columns in tiles that stay in the processor's cache. */
     private static final int TILE_ROWS = 128;
 
+    /** @param reference by position, since DuckDB renames a column whose name another has in any case */
+    private record Stored(String reference, String type) {}
+
     private final String table;
-    private final Map<String, String> types;
+    private final List<String> header = new ArrayList<>();
+    private final Map<String, Stored> stored = new HashMap<>();
 
     ParquetReader(Path file) throws ImportException {
         String literal =
                 file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]").replace("'", "''");
         this.table = "read_parquet('" + literal + "', hive_partitioning = false)";
-        this.types = describe(table);
-        if (!INTEGER.matcher(types.getOrDefault(RowSource.KEY, "BIGINT")).matches()) {
-            throw new ImportException("column 'key' is " + types.get(RowSource.KEY) + ", not an integer");
+        describe(literal);
+        Stored key = stored.get(RowSource.KEY);
+        if (key != null && !INTEGER.matcher(key.type).matches()) {
+            throw new ImportException("column 'key' is " + key.type + ", not an integer");
         }
     }
 
     @Override
     List<String> header() {
-        return List.copyOf(types.keySet());
+        return List.copyOf(header);
     }
 
     @Override
     Column.Kind storedKind(String column) {
-        String type = types.get(column);
+        String type = stored.get(column).type;
         if (INTEGER.matcher(type).matches() || OTHER_NUMBER.matcher(type).matches()) {
             return Column.Kind.NUMBER;
         } else if (type.matches("DATE|TIMESTAMP[A-Z_ ]*")) {
@@ -63,19 +69,28 @@ final class ParquetReader extends FormatReader {
     }
 
     private String select(Field field) {
-        String column = '"' + field.name().replace("\"", "\"\"") + '"';
+        Stored column = stored.get(field.name());
         if (needsDecoding(field)) {
-            return "coalesce(" + column + "::VARCHAR, '')";
+            return "coalesce(" + column.reference + "::VARCHAR, '')";
         }
-        String number =
-                field.kind() == Column.Kind.DATE ? "epoch_us(" + column + ")::DOUBLE / 86400e6" : column + "::DOUBLE";
+        String number = field.kind() == Column.Kind.DATE ? days(column) : column.reference + "::DOUBLE";
         return "coalesce(" + number + ", 'NaN'::DOUBLE)";
+    }
+
+    /** DuckDB gives no epoch for an endless date, and would round the last nanosecond of a day into the next. */
+    private static String days(Stored column) {
+        String microseconds = column.type.equals("TIMESTAMP_NS")
+                ? "(epoch_ns(@) - (epoch_ns(@) % 1000 + 1000) % 1000) // 1000"
+                : "epoch_us(@)";
+        return ("CASE WHEN isinf(@) THEN @::VARCHAR::DOUBLE ELSE (" + microseconds + ")::DOUBLE / 86400e6 END")
+                .replace("@", column.reference);
     }
 
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         String cells = fields.stream().map(this::select).collect(Collectors.joining(", "));
-        String query = "SELECT try_cast(" + (hasKeys() ? "\"key\"" : "0") + " AS BIGINT), " + cells + " FROM " + table;
+        String key = hasKeys() ? stored.get(RowSource.KEY).reference : "0";
+        String query = "SELECT try_cast(" + key + " AS BIGINT), " + cells + " FROM " + table;
         List<Boolean> decoded = fields.stream().map(this::needsDecoding).toList();
         long done = 0;
 
@@ -110,7 +125,7 @@ final class ParquetReader extends FormatReader {
             DuckDBDataChunkReader chunk, long done, List<Field> fields, List<Boolean> decoded, RowSource.Sink sink)
             throws IOException {
         int width = fields.size();
-        boolean keyed = types.containsKey(RowSource.KEY);
+        boolean keyed = stored.containsKey(RowSource.KEY);
         double[] tile = new double[TILE_ROWS * width];
         DuckDBReadableVector keys = chunk.vector(0);
         for (long first = 0; first < chunk.rowCount(); first += TILE_ROWS) {
@@ -134,19 +149,39 @@ final class ParquetReader extends FormatReader {
         }
     }
 
-    private static Map<String, String> describe(String table) throws ImportException {
-        Map<String, String> types = new LinkedHashMap<>();
+    private void describe(String literal) throws ImportException {
         try (Connection connection = connect();
-                Statement statement = connection.createStatement();
-                ResultSet description = statement.executeQuery("DESCRIBE SELECT * FROM " + table)) {
-            while (description.next()) {
-                types.put(description.getString("column_name"), description.getString("column_type"));
+                Statement statement = connection.createStatement()) {
+            List<String> names = outermostNames(statement, literal);
+            try (ResultSet description = statement.executeQuery("DESCRIBE SELECT * FROM " + table)) {
+                for (int at = 0; description.next(); at++) {
+                    String name = names.get(at);
+                    if (!PANDAS_INDEX.matcher(name).matches()) {
+                        header.add(name);
+                        stored.put(name, new Stored("#" + (at + 1), description.getString("column_type")));
+                    }
+                }
             }
         } catch (SQLException e) {
             throw unreadable(e);
         }
-        types.keySet().removeIf(PANDAS_INDEX.asMatchPredicate());
-        return types;
+    }
+
+    /** The file lists a tree of fields, depth first, whose root is the row. */
+    private static List<String> outermostNames(Statement statement, String literal) throws SQLException {
+        List<String> names = new ArrayList<>();
+        try (ResultSet tree =
+                statement.executeQuery("SELECT name, num_children FROM parquet_schema('" + literal + "')")) {
+            tree.next();
+            for (long nested = 0; tree.next(); nested += tree.getLong("num_children")) {
+                if (nested == 0) {
+                    names.add(tree.getString("name"));
+                } else {
+                    nested--;
+                }
+            }
+        }
+        return names;
     }
 
     private static Connection connect() throws SQLException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -24,9 +25,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
 
 class SourceFilesTest {
+    private static final SchemaFile DUE =
+            new SchemaFile(List.of(new Column("due", Column.Kind.DATE, List.of())), List.of(), Map.of(), List.of());
+
     @TempDir
     Path folder;
 
@@ -115,6 +120,38 @@ class SourceFilesTest {
     void aBadParquetFileIsRefusedByColumn(String query, String problem) throws SQLException {
         Path file = parquet(query, "snappy");
         assertThatThrownBy(() -> read(file)).isInstanceOf(ImportException.class).hasMessageContaining(problem);
+    }
+
+    @Test
+    void parquetNamesThatDifferOnlyInCaseAreKept() throws Exception {
+        String query = "SELECT 1 AS \"Key\", {'p': {'q': 2}} AS nest, 3 AS kez, 4 AS rate, 5 AS ratz, 6 AS rate_1";
+        Path file = renamed(parquet(query, "snappy"), Map.of("kez", "key", "ratz", "RATE"));
+        SchemaFile flat = new SchemaFile(List.of(), List.of("nest"), Map.of(), List.of());
+        assertThat(SourceFiles.open(file, flat).columns()).containsExactly("Key", "rate", "RATE", "rate_1");
+        assertThat(read(file, flat)).isEqualTo(Map.of(3L, List.of(1.0, 4.0, 5.0, 6.0)));
+
+        Path twice = renamed(file, Map.of("RATE", "rate"));
+        assertThatThrownBy(() -> read(twice, flat)).hasMessageContaining("column 'rate' appears twice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMPTZ", "VARCHAR"})
+    void anEndlessDateIsLaterOrEarlierThanAllOthersAndIsNotMissing(String type) throws Exception {
+        Path file = parquet("""
+                SELECT key, due::%s AS due
+                FROM (VALUES (1, 'infinity'), (2, '-infinity'), (3, NULL)) t(key, due)""".formatted(type), "snappy");
+        assertThat(read(file, DUE))
+                .isEqualTo(Map.of(
+                        1L, List.of(Double.POSITIVE_INFINITY),
+                        2L, List.of(Double.NEGATIVE_INFINITY),
+                        3L, List.of(Double.NaN)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2020-01-31 23:59:59.999999999", "1969-12-31 23:59:59.999999999", "1950-06-01 12:00:00"})
+    void aTimeInNanosecondsIsTheSameInBothFormats(String time) throws Exception {
+        assertThat(read(parquet("SELECT 1 AS key, '" + time + "'::TIMESTAMP_NS AS due", "snappy"), DUE))
+                .isEqualTo(read(csv("key,due\n1," + time), DUE));
     }
 
     @Test
@@ -212,8 +249,21 @@ class SourceFilesTest {
         return file;
     }
 
+    /** DuckDB will not write such names, so they are put into the file's bytes. */
+    private static Path renamed(Path file, Map<String, String> names) throws IOException {
+        String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+        for (Map.Entry<String, String> name : names.entrySet()) {
+            bytes = bytes.replace(name.getKey(), name.getValue());
+        }
+        return Files.writeString(file, bytes, StandardCharsets.ISO_8859_1);
+    }
+
     private static Map<Long, List<Double>> read(Path file) throws IOException {
-        RowSource source = SourceFiles.open(file, SchemaFile.NONE);
+        return read(file, SchemaFile.NONE);
+    }
+
+    private static Map<Long, List<Double>> read(Path file, SchemaFile schema) throws IOException {
+        RowSource source = SourceFiles.open(file, schema);
         int width = source.columns().size();
         Map<Long, List<Double>> rows = new HashMap<>();
         source.sendTo((key, cells, from) ->
