@@ -67,6 +67,14 @@ def test_a_failure_has_its_own_exit_code_and_is_json_on_request(cluster, tmp_pat
     assert f"{code} at line 2" in done.stderr
 
 
+@pytest.mark.parametrize("locale", ["C", "xx_XX.UTF-8"])
+def test_arguments_and_names_beyond_ascii_survive_a_locale_that_lacks_them(cluster, tmp_path, monkeypatch, locale):
+    monkeypatch.setenv("LC_ALL", locale)
+    done = run(cluster, tmp_path, 'write($city == "Zürich", "größe")', "city=Zürich")
+    assert done.returncode == 0, done.stderr
+    assert (tmp_path / "größe.csv").read_text() == "1.0\n"
+
+
 def test_a_detached_job_is_listed_and_fetched(cluster, tmp_path):
     job = run(cluster, tmp_path, "write(matrix(7, 1, 2), $B)", "B=sevens", "--detach").stdout.strip()
     larkspur("fetch", "--dir", cluster.folder, job, cwd=tmp_path)

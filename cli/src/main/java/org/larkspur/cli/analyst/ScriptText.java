@@ -1,6 +1,7 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 /** A script with its arguments, as given on the command line. */
 final class ScriptText {
-    private static final Pattern WHOLE = Pattern.compile("[+-]?\\d{1,18}");
+    private static final Pattern WHOLE = Pattern.compile("[+-]?\\d+");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
     private static final Pattern QUOTED = Pattern.compile("\".*\"", Pattern.DOTALL);
 
@@ -37,7 +38,7 @@ final class ScriptText {
 
     /** Double quotes keep something that looks like a number as text. */
     static Object valueOf(String text) {
-        if (WHOLE.matcher(text).matches()) {
+        if (WHOLE.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE) {
             return Long.valueOf(text);
         }
         if (DECIMAL.matcher(text).matches()) {

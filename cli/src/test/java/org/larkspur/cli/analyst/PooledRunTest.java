@@ -43,6 +43,12 @@ class PooledRunTest {
     }
 
     @Test
+    void aWholeArgumentThatADoubleCannotHoldIsRefusedHoweverManyItsDigits() throws IOException {
+        run("print($id)", "id=9007199254740993").failed(Exit.BAD_SCRIPT);
+        run("print($id)", "id=1234567890123456789").failed(Exit.BAD_SCRIPT);
+    }
+
+    @Test
     void anOutputsNameCannotChooseItsFolder() throws IOException {
         run(COPY, "X=loans", "by=1", "B=../escaped").succeeded();
         assertThat(scratch.resolve("escaped.csv")).doesNotExist();
