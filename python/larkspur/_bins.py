@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from . import _arguments, _dml
-from ._coding import date_text
+from ._coding import FIRST_DAY, LAST_DAY, date_text
 from ._labels import Matrix
 
 MISSING = "(missing)"
@@ -143,4 +143,5 @@ def _any_of(tests: Sequence[str]) -> str:
 
 
 def _edge(value: float, kind: str) -> str:
-    return date_text(value) if kind == "date" and math.isfinite(value) else f"{value:.15g}"
+    """Beside an endless date, an edge may lie beyond the calendar."""
+    return date_text(value) if kind == "date" and FIRST_DAY <= value <= LAST_DAY else f"{value:.15g}"

@@ -58,12 +58,16 @@ class Classed:
         return self.merged(grouped(self.bins, self.counts.tolist(), bins))
 
 
-def binary_label(survey: Survey, name: str) -> Task[Label]:
-    """As in scikit-learn, the classes are sorted, and the second is the event."""
-    variable = survey.selection.variable(name)
-    classes: dict[Any, float] = {False: 0, True: 1} if variable.kind == "boolean" else {0: 0, 1: 1}
+def classes_of(variable: Variable) -> dict[Any, float]:
+    """With their codes. As in scikit-learn they are sorted, and the second is the event."""
     if variable.kind == "text":
-        classes = dict(sorted((level, code) for code, level in variable.levels.items() if level != OTHER))
+        return dict(sorted((level, code) for code, level in variable.levels.items() if level != OTHER))
+    return {False: 0, True: 1} if variable.kind == "boolean" else {0: 0, 1: 1}
+
+
+def binary_label(survey: Survey, name: str) -> Task[Label]:
+    variable = survey.selection.variable(name)
+    classes = classes_of(variable)
     if len(classes) != 2:
         example = f'{variable.expression} == "{next(iter(classes), "")}"'
         raise ValueError(

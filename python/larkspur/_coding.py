@@ -1,7 +1,8 @@
 """Codes one's own rows as a site codes its files: text by its level, dates in days since 1970, missing cells as NaN."""
 
+import re
 from collections.abc import Mapping, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from typing import Any
 
 import numpy as np
@@ -11,15 +12,19 @@ from .catalog import Column
 
 OTHER = "(other)"
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+FIRST_DAY, LAST_DAY = ((day - EPOCH.date()).days for day in (date.min, date.max))
 # How the sites read a missing cell: the first in any case, and the second only where no level could be meant.
 MISSING_CELLS = {"", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null"}
 MISSING_NUMBERS = {"?", ".", "\\N", "None"}
+ENDLESS = re.compile("[+-]?inf(inity)?", re.IGNORECASE)
 TRUTH = dict.fromkeys(["true", "t", "yes", "y", "1"], 1.0) | dict.fromkeys(["false", "f", "no", "n", "0"], 0.0)
 
 
 def days(value: Any) -> float:
+    if ENDLESS.fullmatch(str(value)):
+        return float(value)
     try:
-        moment = datetime.fromisoformat(str(value))
+        moment = datetime.fromisoformat(str(value).strip().replace("/", "-"))
     except ValueError:
         raise ValueError(f"{value!r} is not a date such as '2020-01-31'") from None
     return (moment.replace(tzinfo=moment.tzinfo or UTC) - EPOCH) / timedelta(days=1)
@@ -52,6 +57,8 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
     for candidate in (name, short_names.get(name, name)):
         if candidate in rows:
             cells = rows[candidate]
+            if np.ma.isMaskedArray(cells):
+                return np.atleast_1d(np.array(cells.tolist(), dtype=object))
             # NumPy would turn a list of text and NaN into text alone.
             has_text = isinstance(cells, list | tuple) and any(isinstance(cell, str) for cell in cells)
             return np.atleast_1d(np.asarray(cells, dtype=object if has_text else None))
@@ -62,7 +69,9 @@ def _coded(column: Column, cells: Any) -> Matrix:
     if column.kind in ("number", "boolean") and cells.dtype.kind in "fiub":
         return np.asarray(cells, dtype=np.float64)
     if cells.dtype.kind == "M":
-        return np.asarray((cells - np.datetime64("1970-01-01")) / np.timedelta64(1, "D"))
+        cells = cells.astype("datetime64[us]")
+        if column.kind != "text":
+            return np.asarray((cells - np.datetime64("1970-01-01")) / np.timedelta64(1, "D"))
     cells = cells.tolist()
     codes = {cell: _code(column, cell) for cell in set(cells)}
     return np.array([codes[cell] for cell in cells], dtype=np.float64)
@@ -77,12 +86,30 @@ def _code(column: Column, cell: Any) -> float:
     if text.lower() in MISSING_CELLS or (column.kind != "text" and text in MISSING_NUMBERS):
         return np.nan
     if column.kind == "text":
-        # pandas reads whole numbers as 1.0 where some are missing. 0 is no level's code.
-        known = [level for level in (text.removesuffix(".0"), OTHER) if level in column.levels]
-        return column.levels.index(known[0]) + 1.0 if known else 0.0
+        # pandas writes whole numbers as 1.0 where some are missing. 0 is no level's code.
+        known = [level for level in levels if level == text.removesuffix(".0")] or _levels_read_as(cell, column)
+        known += [OTHER] * (OTHER in levels)
+        return levels.index(known[0]) + 1.0 if known else 0.0
     try:
         if column.kind == "boolean":
             return TRUTH[text.lower().removesuffix(".0")]
         return days(cell) if column.kind == "date" else float(cell)
     except (KeyError, TypeError, ValueError):
         raise ValueError(f"the column '{column.name}' holds {cell!r}, which is not a {column.kind}") from None
+
+
+def _levels_read_as(cell: Any, column: Column) -> list[str]:
+    """A reader that guesses types makes the number 501 of the level 00501, and does the like with flags and dates."""
+
+    def gives_cell(level: str) -> bool:
+        try:
+            if isinstance(cell, bool | np.bool_):
+                return level.lower() == str(cell).lower()
+            return days(level) == days(cell) if isinstance(cell, date) else float(level) == float(cell)
+        except (TypeError, ValueError):
+            return False
+
+    found = [] if isinstance(cell, str) else [level for level in map(str.strip, column.levels) if gives_cell(level)]
+    if len(found) > 1:
+        raise ValueError(f"{cell!r} in the column '{column.name}' could be {' or '.join(found)}: give it as text")
+    return found

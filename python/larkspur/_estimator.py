@@ -17,7 +17,7 @@ from . import _arguments, _dml, _encoders, errors
 from ._classing import Label
 from ._coding import coded_columns
 from ._encoders import Encoder, Numeric
-from ._labels import Matrix, table
+from ._labels import Matrix, labelled
 from ._preparation import Preparation
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot
@@ -53,9 +53,7 @@ class Estimator(Preparation):
     def preprocess(self, X: Any) -> Any:
         """The features that the model makes of one's own raw rows."""
         features = self._features(X)
-        return table(
-            dict(zip(self.feature_names_, features.T)), X.index if hasattr(X, "iloc") else range(len(features))
-        )
+        return labelled(features, X.index if hasattr(X, "iloc") else range(len(features)), list(self.feature_names_))
 
     @property
     def transforms_(self) -> dict[str, str]:
@@ -93,11 +91,13 @@ class Estimator(Preparation):
         """The only one of its call, since it has a snapshot of its own."""
         return Survey(self._snapshot(), dataset, where)
 
-    def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
-        """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
+    def _forget_fit(self) -> None:
         for name in [name for name in vars(self) if name.endswith("_")]:
             delattr(self, name)
         self._offsets: list[Encoder] = []
+
+    def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
+        """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
         encoders = survey.run(together(self._learn(survey, variable, label) for variable in variables))
         if blank := [encoder for encoder in encoders if not encoder.features]:
             problem = f"{_names(blank)} cannot be used: no value is present, or all had to be merged into one bin"
@@ -264,11 +264,11 @@ def _to_json(value: Any) -> Any:
             return _to_json(value.item())
         case float() if not math.isfinite(value):
             return {"float": str(value)}
-        case Mapping() if not all(isinstance(key, str) for key in value):
+        case Mapping() if not all(isinstance(key, str) and key not in ("array", "float", "pairs") for key in value):
             return {"pairs": _to_json(list(value.items()))}
         case Mapping():
             return {key: _to_json(item) for key, item in value.items()}
-        case list() | tuple():
+        case list() | tuple() | range():
             return [_to_json(item) for item in value]
     return value
 

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from keyword import iskeyword
 from typing import Any
+from unicodedata import is_normalized
 
 import numpy as np
 
@@ -69,7 +70,12 @@ FUNCTIONS = [name for name in OPERATORS if name.islower()]
 
 # As in pandas' `query`, a name may be between backticks, and & and | mean `and` and `or`. Strings stay as they are.
 WORDS = {"&": " and ", "|": " or "}
-SPELLINGS = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`|[&|]""")
+SPELLINGS = re.compile(
+    r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`(?P<name>[^`]*)`|(?P<word>[\w.\x80-\U0010ffff]+)|[&|#]"""
+)
+
+# Without its quotes a date is arithmetic, and a year is a day in 1975.
+UNQUOTED_DATE = re.compile(r"(19|20)\d\d( [-/] \d\d?){0,2}|\d\d? [-/] \d\d? [-/] \d{2,4}")
 
 
 @dataclass(frozen=True)
@@ -162,11 +168,18 @@ def _applied(operator: str, *operands: Term) -> Term:
 
 
 def _as_python(found: re.Match[str]) -> str:
+    """Python would take the rest of a line after # for a comment, and a name such as Nº for No."""
+    if found[0] == "#":
+        raise ValueError(f"'{found.string}' holds a #: put a name that has one between backticks")
+    if found["word"] and not is_normalized("NFKC", found["word"]):
+        return f"col({found['word']!r})"
     return WORDS.get(found[0], found[0]) if found["name"] is None else f"col({found['name']!r})"
 
 
 def spelled(name: str) -> str:
     """A column's name as an expression must have it."""
+    if "`" in name:
+        return f"col({name!r})"
     return name if all(part.isidentifier() and not iskeyword(part) for part in name.split(".", 1)) else f"`{name}`"
 
 
@@ -240,6 +253,9 @@ class _Parser:
             if column.kind == "text":
                 return Term("constant", (_code(column.operands[0], text, comparison),))
             raise ValueError(f"a filter cannot hold {text!r} here, since '{ast.unparse(other)}' is a {column.kind}")
+        if UNQUOTED_DATE.fullmatch(ast.unparse(node)) and not _is_string(other) and self.term(other).kind == "date":
+            name = ast.unparse(other)
+            raise ValueError(f"'{name}' is a date: compare it with one in quotes, as in {name} >= \"2020-01-01\"")
         return self.term(node) if _is_string(other) or ast.dump(node) == ast.dump(other) else self._number(node)
 
 

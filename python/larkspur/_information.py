@@ -30,10 +30,11 @@ def shows_dependence(information: Matrix, withheld: Matrix) -> bool:
     return False
 
 
-def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[int]) -> Matrix:
+def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[int], penalty: Matrix | None) -> Matrix:
     """Takes two columns whose block is withheld to be unrelated, given all the others.
 
     That is the completion with the greatest determinant (Dempster, 1972). The last row and column are the intercept's.
+    Given the `penalty` on the information's diagonal, the errors are those of the penalized estimate, as in ridge.dml.
     """
     unknown = np.full(len(information), np.nan)
     if withheld[-1].any() or withheld.diagonal().any():
@@ -55,4 +56,6 @@ def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[i
     except np.linalg.LinAlgError:
         return unknown
     covariance = np.linalg.inv(scatter) / np.outer(scale, scale)
+    if penalty is not None:
+        covariance -= covariance @ (penalty[:-1] * covariance)
     return np.sqrt(np.append(covariance.diagonal(), 1 / information[-1, -1] + means @ covariance @ means))

@@ -1,5 +1,6 @@
 """What the models with a linear predictor share: the fit by glm.dml, and scoring here and at the sites."""
 
+import copy
 import math
 from collections.abc import Mapping
 from contextlib import suppress
@@ -10,7 +11,7 @@ import numpy as np
 
 from . import _arguments, _dml, errors, stability, validation
 from ._bins import Bins
-from ._classing import Label, binary_label
+from ._classing import Label, binary_label, classes_of
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator, require_finite
 from ._expressions import chain
@@ -44,6 +45,7 @@ class LinearModel(Estimator):
         return self._fit(self._survey(X, where), y, columns, sample_weight, offset)
 
     def _fit(self, survey: Survey, y: str, columns: Columns, sample_weight: str | None, offset: str | None) -> Self:
+        self._forget_fit()
         _arguments.whole_number("max_iter", self.max_iter, 1)
         args = {"max_iter": self.max_iter, **self._arguments()}
         variables = survey.selection.variables(columns, but=[y, sample_weight, offset])
@@ -103,7 +105,7 @@ class LinearModel(Estimator):
         self._require_fit()
         if self._link != "logit":
             raise ValueError("points are proportional to the log of the odds, so a scorecard needs the logit link")
-        return Scorecard.of(self, points, odds, pdo, good)
+        return Scorecard.of(copy.copy(self), points, odds, pdo, good)
 
     @restarting
     def validate(self, X: str, y: str, *, where: str | None = None, bins: Bins = 10) -> Any:
@@ -118,7 +120,8 @@ class LinearModel(Estimator):
         survey = self._survey(X, where)
         if not self._has_classes:
             return float(self._validate(survey, y).r2)
-        script = 'write(mean((prediction - 0.5) * (y - 0.5) > 0), "right")'
+        # At even odds the first class is predicted.
+        script = 'write(mean((prediction - 0.5 - 1e-100) * (y - 0.5) > 0), "right")'
         with in_own_terms(survey.selection):
             return float(self._evaluate(survey, script, y, {}, None)["right"].item())
 
@@ -129,6 +132,7 @@ class LinearModel(Estimator):
         self._require_fit()
         survey = self._survey(X, where)
         self._require_scorable(survey)
+        self._require_same_event(survey, y)
         label = survey.run(binary_label(survey, y))
         total = validation.log_loss(label, self._logs(self._scores(survey.selection)))
         [loss] = survey.run(ask(Question(f"as.matrix({total})")))
@@ -176,6 +180,7 @@ class LinearModel(Estimator):
         self, survey: Survey, script: str, y: str, columns: Mapping[str, str], args: Arguments | None
     ) -> Result:
         self._require_scorable(survey)
+        self._require_same_event(survey, y)
         selection = survey.selection
         tasks: list[Task[Any]] = [self._label(survey, y), self._require_scores(survey)]
         label, _ = survey.run(together(tasks))
@@ -197,6 +202,15 @@ class LinearModel(Estimator):
             own_line = (error.line or 0) - prefix.count("\n")
             error.line, error.source = (own_line, error.source) if own_line > 0 else (None, None)
             raise
+
+    def _require_same_event(self, survey: Survey, y: str) -> None:
+        """The event is the second level in order, so "good" is one beside "bad", and is none beside "late"."""
+        label = survey.selection.variable(y)
+        if self._has_classes and label.kind == "text" and len(found := list(classes_of(label))) == 2:
+            first, event = self.classes_.tolist()
+            if first == found[1] or event == found[0]:
+                meant = f'{label.expression} == "{found[0]}"'
+                raise ValueError(f"the model predicts '{event}', and the event of '{y}' is '{found[1]}': give '{meant}'")
 
     def _require_scores(self, survey: Survey) -> Task[None]:
         """Infinite cells may cancel, and a comparison would pass over the missing score in silence."""
@@ -249,7 +263,8 @@ class LinearModel(Estimator):
         self.approximate_stderr_ = None
         if "information" in self.result_:
             widths = [len(encoder.features) for encoder in self._encoders] + [1]
-            self.approximate_stderr_ = approximate_errors(self.result_["information"], self.result_["withheld"], widths)
+            information, withheld = self.result_["information"], self.result_["withheld"]
+            self.approximate_stderr_ = approximate_errors(information, withheld, widths, self.result_.get("penalty"))
         # Rounding may add an iteration without changing the fit, so the count is printed and is not an output.
         self.n_iter_ = int(self.result_.printed[-1].removeprefix("iterations: ")) if self.result_.printed else 1
         if label is not None:
@@ -275,13 +290,15 @@ class LinearModel(Estimator):
 
     def _validate(self, survey: Survey, y: str, bins: Bins = 10) -> Any:
         self._require_scorable(survey)
-        return self._validate_scores(survey, self._scores(survey.selection), y, bins)
+        self._require_same_event(survey, y)
+        tied = not (np.any(self.coef_) or self._offsets)
+        return self._validate_scores(survey, self._scores(survey.selection), y, bins, tied)
 
-    def _validate_scores(self, survey: Survey, scores: str, y: str, bins: Bins) -> Any:
+    def _validate_scores(self, survey: Survey, scores: str, y: str, bins: Bins, tied: bool = False) -> Any:
         predictions = survey.selection.define(LINKS[self._link].dml(scores))
         if self._has_classes:
             sites = survey.selection.sites(self._encoders[0].variable)
-            return validation.of_scores(survey, predictions, sites, y, bins, self._logs(scores))
+            return validation.of_scores(survey, predictions, sites, y, bins, self._logs(scores), tied)
         survey.run(_complete_numbers(survey, "y", y))
         return validation.of_predictions(survey, predictions, y, self.across_sites_)
 

@@ -128,7 +128,7 @@ class _Intervals:
 
     def __init__(self, survey: Survey, values: str, wanted: Wanted) -> None:
         self._survey = survey
-        self._values = values
+        self._values = survey.selection.as_numbers(values)
         self._wanted = wanted
         self._present = 0.0
 

@@ -25,7 +25,7 @@ class Variable:
     @property
     def expression(self) -> str:
         """For a hint that shows what to write."""
-        return spelled(self.name) if self.term.operator == "column" else self.name
+        return spelled(self.term.operands[0].name) if self.term.operator == "column" else self.name
 
     @property
     def hint_to_filter(self) -> str:
@@ -71,6 +71,7 @@ class Selection:
         self.datasets_read: set[str] = set()
         self._catalog = catalog
         self._names: dict[str, str] = {}
+        self._dates: set[str] = set()
         conditions = [] if where is None else self._filter(where).conjuncts()
         site = next((one for one in conditions if one.operator == "site"), None)
         self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
@@ -105,7 +106,14 @@ class Selection:
 
     def values(self, variable: Variable) -> str:
         """The name, in the script, of a variable's values on the cohort."""
-        return variable.values(self) if isinstance(variable, Computed) else self._on_cohort(self._dml(variable.term))
+        name = variable.values(self) if isinstance(variable, Computed) else self._on_cohort(self._dml(variable.term))
+        if variable.kind == "date":
+            self._dates.add(name)
+        return name
+
+    def as_numbers(self, values: str) -> str:
+        """A script may not compare dates with a number such as 20200101, but may compare their days with any."""
+        return self.define(f"{values} + 0") if values in self._dates else values
 
     def short_name(self, name: str) -> str | None:
         """`dataset.column` without the dataset, unless that is the name of another column."""

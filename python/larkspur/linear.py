@@ -119,11 +119,16 @@ class GLM(LinearModel):
 
     @property
     def _link(self) -> str:
-        return self.link or FAMILIES[self.family][1][0]
+        """That of the fit, if there is one, whatever has been set since."""
+        return getattr(self, "link_", None) or self.link or FAMILIES[self.family][1][0]
 
     @property
     def _has_classes(self) -> bool:
-        return self.family == "binomial"
+        return getattr(self, "family_", self.family) == "binomial"
+
+    def _keep(self, label: Label | None) -> None:
+        super()._keep(label)
+        self.family_, self.link_ = self.family, self._link
 
     def _arguments(self) -> Arguments:
         _arguments.one_of("family", self.family, FAMILIES)

@@ -72,7 +72,7 @@ def cross_validate(
     with whole.snapshot.side_by_side(cv + 1) as side_by_side:
         estimators = list(side_by_side.map(fit, numbers))
         held_out = side_by_side.map(validate, estimators, numbers)
-        if estimators[0].across_sites_ and not model._has_classes:
+        if estimators[0].across_sites_ and not estimators[0]._has_classes:
             validations = list(held_out)
             pooled = _combined(validations)
         else:
@@ -83,7 +83,8 @@ def cross_validate(
             parts = [f"({fold} == {n}) * {fitted._scores(selection)}" for n, fitted in zip(numbers, estimators)]
             pooled = estimators[0]._validate_scores(whole, selection.define(" + ".join(parts)), y, 10)
             validations = list(held_out)
-    folds = {name: [getattr(one, name, math.nan) for one in validations] for name in MEASURES[model._has_classes]}
+    measures = MEASURES[estimators[0]._has_classes]
+    folds = {name: [getattr(one, name, math.nan) for one in validations] for name in measures}
     return CrossValidation(table(folds, numbers), pooled, estimators)
 
 

@@ -26,6 +26,7 @@ class PCA(Estimator):
     @restarting
     def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
         """`X` names a dataset, and `where` a cohort, as in "age <= 30". By default, text columns are left out."""
+        self._forget_fit()
         if y is not None:
             raise ValueError(f"a PCA takes no label: to choose columns, give columns={y!r}")
         _arguments.true_or_false("standardize", self.standardize)

@@ -1,7 +1,7 @@
 """How well a score ranks and predicts a label. `validate` is a method of `Client`, and models have their own."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -76,14 +76,25 @@ def validate(
 
 
 def of_scores(
-    survey: Survey, scores: str, sites: frozenset[str], label: str, bins: Bins, logs: tuple[str, str] | None
+    survey: Survey,
+    scores: str,
+    sites: frozenset[str],
+    label: str,
+    bins: Bins,
+    logs: tuple[str, str] | None,
+    tied: bool = False,
 ) -> Validation:
-    """`sites` are those that compute the scores. If those are probabilities, `logs` is as for `log_loss`."""
+    """`sites` are those that compute the scores. If those are probabilities, `logs` is as for `log_loss`.
+
+    `tied` says that all rows have one score, which no probe shows unless it is a round number.
+    """
     check_bins(bins)
     tasks: list[Task[Any]] = [binary_label(survey, label), partition(survey, scores, {})]
     outcome, cells = survey.run(together(tasks))
     if any(cell.bin.missing for cell in cells):
         raise errors.ScriptError("some rows have no score", "Leave them out with notna(...) in `where`.")
+    if tied:
+        cells = [replace(cell, pure=True) for cell in cells]
     across = sites != outcome.sites
     fine = survey.run(
         classed_across_sites(scores, cells, outcome) if across else classed(survey, scores, cells, outcome)

@@ -1,0 +1,170 @@
+"""Lawful calls that few analysts make: odd names, models without slopes, and models that change after their fit."""
+
+import json
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import GLM, LogisticRegression, Ridge, errors
+from numpy.testing import assert_allclose, assert_array_equal
+
+from ...harness.cluster import running_cluster
+
+SPLIT = {"north": slice(0, 2000), "south": slice(2000, 3000)}
+NAMES = ["Nº", "No", "µ", "e\u0301", "a`b", "acct", "acct#2", 'say "\\n"\n', "x + z", "class", "$X", "a.b.c", "it's"]
+
+
+def _loans(rows: int = 3000) -> pd.DataFrame:
+    random = np.random.default_rng(1130)
+    x = random.normal(size=rows)
+    columns = {
+        "x": x,
+        "z": random.normal(size=rows),
+        "y": (random.logistic(size=rows) < x - 1).astype(int),
+        "even": np.arange(rows) % 2,
+        "claims": random.poisson(np.exp(0.3 * x)),
+        "status": np.where(random.logistic(size=rows) < x, "bad", "good"),
+        "arrears": np.where(random.logistic(size=rows) < x, "late", "good"),
+        "zip": random.choice(["00501", "01234", "1.50", "true", "2020-01-01"], rows),
+        "zip=01234": random.normal(size=rows),
+        "opened": (pd.Timestamp("2018") + pd.to_timedelta(random.integers(0, 2000, rows), "D")).strftime("%Y/%m/%d"),
+        "closed": random.choice(["2019-01-01", "2021-01-01", "infinity"], rows),
+        "due": random.choice(["0001-01-01", "2021-01-01", "9999-12-31"], rows),
+    }
+    gaps = random.random(rows) < 0.2
+    named = {name: np.where(gaps, np.nan, random.normal(at, 1, rows)) for at, name in enumerate(NAMES)}
+    return pd.DataFrame(columns | named)
+
+
+LOANS = _loans()
+
+
+def _column(name: str) -> dict:
+    if name in ("status", "arrears", "zip"):
+        return {"name": name, "kind": "text", "levels": sorted(set(LOANS[name]))}
+    return {"name": name, "kind": "date" if name in ("opened", "closed", "due") else "number"}
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("odd")
+    for site, rows in SPLIT.items():
+        (folder / "data" / site).mkdir(parents=True)
+        LOANS[rows].to_csv(folder / "data" / site / "loans.csv", index_label="key")
+    (folder / "data" / "loans.schema.json").write_text(json.dumps({"columns": list(map(_column, LOANS))}))
+    with running_cluster(folder / "run", folder / "data", rtt_ms=1) as cluster:
+        yield larkspur.connect(cluster.folder)
+
+
+def test_a_name_in_an_expression_is_the_column_of_just_that_name(client):
+    spellings = {"Nº": "Nº", "No": "No", "µ": "loans.µ", "e\u0301": "e\u0301", "acct#2": "`acct#2`", "x + z": "`x + z`"}
+    found = client.means("loans", [f"{text} + 0" for text in spellings.values()])
+    assert_allclose(found.iloc[0, 1:], LOANS[list(spellings)].mean(), rtol=1e-9)
+
+
+def test_no_part_of_a_filter_is_taken_for_a_comment(client):
+    with pytest.raises(ValueError, match="between backticks"):
+        client.count("loans", where="x > 0 and acct#2 > 6")
+
+
+@pytest.mark.parametrize("given, name", [*zip(NAMES, NAMES), ("`acct#2`", "acct#2")])
+def test_the_filter_that_a_hint_suggests_works_for_any_name(client, given, name):
+    with pytest.raises(errors.ScriptError, match="has missing values") as raised:
+        Ridge(client=client).fit("loans", given, ["x"])
+    where = raised.value.hint.removeprefix('Add "').removesuffix('" to `where`.')
+    found = client.means("loans", [given], where=where)
+    assert found[given].item() == pytest.approx(LOANS[name].mean(), rel=1e-9)
+
+
+def test_two_features_of_one_name_are_both_given(client):
+    model = Ridge(client=client).fit("loans", "x", ["zip", "zip=01234"])
+    assert_allclose(model.preprocess(LOANS) @ model.coef_ + model.intercept_, model.predict(LOANS), atol=1e-12)
+
+
+@pytest.mark.parametrize("where", ["opened >= 2020-12-31", "2020 <= opened", "opened > 12/31/2020", "opened in (2020,)"])
+def test_a_date_without_quotes_is_not_taken_for_a_number_of_days(client, where):
+    with pytest.raises(ValueError, match="compare it with one in quotes"):
+        client.count("loans", where=where)
+
+
+def test_dates_are_read_at_home_as_at_the_sites(client):
+    for where in ("opened >= '2020/12/31'", "opened >= 18262 + 365"):
+        assert client.count("loans", where=where) == (LOANS.opened >= "2020/12/31").sum()
+    assert client.count("loans", where="closed > '2020-01-01'") == (LOANS.closed != "2019-01-01").sum()
+    model = Ridge(encoding={"closed": "onehot"}, client=client).fit("loans", "x", ["opened", "closed"])
+    assert model.validate("loans", "x").rmse == pytest.approx(np.std(LOANS.x - model.predict(LOANS)), rel=1e-9)
+
+
+@pytest.mark.parametrize("column", ["closed", "due"])
+def test_dates_that_stand_for_never_have_bins_of_their_own(client, column):
+    assert_array_equal(client.histogram("loans", column)["count"], LOANS[column].value_counts().sort_index())
+    assert client.woe("loans", column, "y").table.events.sum() == LOANS.y.sum()
+    assert client.describe("loans", [column])["50%"].item() == pytest.approx(18628)
+    assert client.psi("loans", column, expected="even", actual="not even").psi < 0.05
+
+
+def test_a_level_is_known_after_a_reader_has_guessed_its_type(client):
+    model = Ridge(client=client).fit("loans", "x", ["zip"])
+    guessed = {"01234": [1234], "1.50": [1.5], "true": [True], "2020-01-01": pd.to_datetime(["2020-01-01"])}
+    for level, cells in guessed.items():
+        assert model.predict({"zip": cells}) == model.predict({"zip": [level]}) != model.predict({"zip": ["other"]})
+
+
+def test_a_masked_cell_is_missing(client):
+    model = Ridge(client=client).fit("loans", "y", ["x"])
+    assert_array_equal(model.predict({"x": np.ma.array([1.0, 2.0], mask=[0, 1])}), model.predict({"x": [1, np.nan]}))
+
+
+def test_even_odds_count_as_a_prediction_of_the_first_class(client):
+    model = LogisticRegression(penalty="l1", C=1e-6, client=client).fit("loans", "even", ["x"])
+    assert_array_equal(model.predict_proba(LOANS), 0.5)
+    assert model.score("loans", "even") == pytest.approx((model.predict(LOANS) == LOANS.even).mean(), rel=1e-9)
+
+
+def test_a_model_whose_penalty_left_no_slope_is_validated(client):
+    found = LogisticRegression(penalty="l1", C=1e-6, client=client).fit("loans", "y", ["x"]).validate("loans", "y")
+    assert (found.auc_bounds, found.ks_bounds) == ((0.5, 0.5), (0, 0))
+
+
+def test_a_label_whose_event_is_the_other_class_is_refused(client):
+    model = LogisticRegression(client=client).fit("loans", "status", ["x"])
+    for measure in (model.validate, model.score, model.log_likelihood):
+        with pytest.raises(ValueError, match="""give 'arrears == "good"'"""):
+            measure("loans", "arrears")
+    assert model.validate("loans", 'arrears == "good"').auc > 0.7
+
+
+def test_a_scorecard_stays_that_of_its_fit(client):
+    model = LogisticRegression(client=client).fit("loans", "y", ["x"])
+    card = model.scorecard()
+    points = card.score(LOANS)
+    model.fit("loans", "even", ["z"])
+    assert_array_equal(card.score(LOANS), points)
+    assert_allclose(card.base + card.breakdown(LOANS).x, points, rtol=1e-12)
+
+
+def test_a_link_that_is_set_after_a_fit_waits_for_the_next(client, tmp_path):
+    model = GLM("poisson", client=client).fit("loans", "claims", ["x"])
+    means = model.predict(LOANS)
+    model.set_params(family="gaussian").save(tmp_path / "model")
+    assert_array_equal(model.predict(LOANS), means)
+    assert_array_equal(larkspur.load(tmp_path / "model").predict(LOANS), means)
+    least_squares = np.polyval(np.polyfit(LOANS.x, LOANS.claims, 1), LOANS.x)
+    assert_allclose(model.fit("loans", "claims", ["x"]).predict(LOANS), least_squares, atol=1e-9)
+
+
+@pytest.mark.filterwarnings("ignore:edges were moved")
+def test_a_model_is_saved_whatever_its_edges_were_given_as(client, tmp_path):
+    model = Ridge(encoding="onehot", bins=range(-1, 2), client=client).fit("loans", "y", ["x"])
+    model.set_params(bins={"pairs": range(3)}).save(tmp_path / "model")
+    loaded = larkspur.load(tmp_path / "model")
+    assert loaded.bins == {"pairs": [0, 1, 2]}
+    assert_array_equal(loaded.predict(LOANS), model.predict(LOANS))
+
+
+def test_a_ridges_approximate_errors_are_those_of_the_penalized_estimate(client, monkeypatch):
+    exact = Ridge(1e4, client=client).fit("loans", "claims", ["x", "z + x"]).summary()
+    monkeypatch.setattr(larkspur._estimator.Estimator, "_pairs_are_common", lambda *_: False)
+    approximate = Ridge(1e4, client=client).fit("loans", "claims", ["x", "z + x"]).summary()
+    assert_allclose(approximate.approximate_std_error, exact.std_error, rtol=1e-2)
