@@ -34,7 +34,10 @@ L = list(a=1, b=2, c=3)
 [U, D, V] = svd(X)
 [Z, centres, spreads] = scale(X, TRUE, TRUE)
 [Zc, centres2, spreads2] = scale(X=X, center=FALSE, scale=TRUE)
+[Zm, centres3, spreads3] = scale(M, TRUE, TRUE)
+[Zm2, centres4, spreads4] = scale(M, TRUE, FALSE)
 [N, lows, highs] = normalize(A)
+[Nm, lows2, highs2] = normalize(M)
 [scores, components, pc, ps] = pca(X=X, K=2)
 [scores2, components2, pc2, ps2] = pca(X=X, K=2, center=TRUE, scale=FALSE, onlyComponents=TRUE)
 [counts, shares] = confusionMatrix(code, coin)
@@ -85,6 +88,62 @@ LIKE_SYSTEMDS = [
     cdf(target=1.3, dist="normal"); icdf(target=0.3, dist="exp", rate=2); qnorm(target=0.3, mean=1, sd=2)
     qexp(target=0.3, rate=2); as.scalar(A[2, 2]); castAsScalar(A[1, 3]); as.double("2.5"); as.integer(-2.7)
     as.double(as.logical(2))
+    mean(rowSums(is.na(G))); mean(is.na(rowMeans(G))); mean(is.na(rowVars(G))); mean(is.na(rowSds(G)))
+    mean(is.na(rowProds(G))); mean(is.na(rowMins(G))); mean(is.na(rowMaxs(G)))
+    colSums(replace(target=sign(G), pattern=NaN, replacement=7))
+    colSums(replace(target=sigmoid(G), pattern=NaN, replacement=7))
+    colSums(replace(target=floor(G), pattern=NaN, replacement=7))
+    colSums(replace(target=round(X), pattern=NaN, replacement=7))
+    colSums(replace(target=max(G, 0), pattern=NaN, replacement=7))
+    colSums(replace(target=G ^ 0, pattern=NaN, replacement=7))
+    colSums(replace(target=abs(G) %% 0.5, pattern=NaN, replacement=7)); colSums(G > 0); colSums(G != 0.5); colSums(!G)
+    colSums(G & (X > 0)); colSums(xor(G, X > 0)); colSums(ifelse(G, 1, 2)); (!M); (M & S); (M | A); xor(M, S)
+    ifelse(M, A, S); (M == M); M ^ 0; 1 ^ M; M %*% (S + 1); min(M, 0.3); pmin(M, A); pmax(M, A); log(M, 2); log(v, 0.5)
+    outer(M[, 1], t(v), "+"); outer(M[, 1], t(v), ">="); outer(v, t(M[, 1]), "!="); outer(v, t(M[, 1]), "<")
+    outer(M[, 1], t(v), "max"); replace(target=M, pattern=0.25, replacement=NaN)
+    replace(target=A, pattern=0, replacement=5); replace(target=1 / A, pattern=Inf, replacement=5)
+    as.double(contains(target=G, pattern=NaN)); as.double(contains(target=A, pattern=0))
+    as.double(contains(target=code, pattern=3)); nrow(removeEmpty(target=X, margin="rows", select=G[, 1]))
+    removeEmpty(target=M * (S > 1), margin="rows"); removeEmpty(target=cbind(A, A * 0), margin="cols")
+    removeEmpty(target=A, margin="rows", select=M[, 1]); removeEmpty(target=A * 0, margin="cols")
+    ncol(removeEmpty(target=A * 0, margin="cols", empty.return=FALSE))
+    removeEmpty(target=A, margin="rows", select=k[1:3, ] > 7); cov(G[, 1], y); cov(v, k); cov(v, k, rev(v)); cor(G)
+    cor(M); cor(cbind(v, k)); moment(G[, 1], 2); moment(v, 4); skewness(v); skewness(G[, 1]); mse(X=M[, 1], Y=A[, 1])
+    mse(X=A, Y=S); mae(X=A, Y=S); rmse(X=A, Y=S); quantile(v, 0.5); quantile(v, 0); quantile(v, 1)
+    quantile(v, v[1:3, ] / 5); quantile(v, matrix("0.5 0.25", rows=2, cols=1)); median(v[1:5, ]); median(k)
+    order(target=cbind(k, v), by=1, decreasing=TRUE)
+    order(target=cbind(k, v), by=1, decreasing=TRUE, index.return=TRUE)
+    order(target=cbind(k, -v), by=matrix("1 2", rows=1, cols=2)); order(target=v); table(k, rev(k), 2); table(k, 1)
+    table(k, 1, v); table(k, rev(k), 0.5, 4, 4); table(seq(1, 6), k); table(seq(1, 6), k, 6, 2); table(code, 1, 3, 1)
+    table(replace(target=code, pattern=3, replacement=NaN), coin, 3, 2); table(v, k); toOneHot(k, 4)
+    aggregate(target=G[, 1], groups=coin, fn="sum", ngroups=2)
+    aggregate(target=G[, 1], groups=coin, fn="mean", ngroups=2)
+    aggregate(target=G[, 1], groups=coin, fn="count", ngroups=2)
+    aggregate(target=G[, 1], groups=coin, fn="variance", ngroups=2)
+    aggregate(target=X, groups=coin, fn="mean", ngroups=2); aggregate(target=X, groups=coin, fn="variance", ngroups=2)
+    aggregate(target=v, groups=k, fn="mean", ngroups=4); aggregate(target=v, groups=k, fn="variance", ngroups=4)
+    aggregate(target=v, groups=k, fn="min", ngroups=4); aggregate(target=v, groups=k, fn="max", ngroups=4)
+    aggregate(target=v, groups=k, fn="sum", ngroups=2); aggregate(target=v, groups=v, fn="sum")
+    aggregate(target=v, groups=v, fn="variance"); aggregate(target=M[, 1], groups=k[1:3, ], fn="max")
+    aggregate(target=M[, 1], groups=k[1:3, ], fn="min"); aggregate(target=v, groups=k, fn="sum", weights=k - 1)
+    lower.tri(target=M, diag=TRUE, values=TRUE); lower.tri(target=M); upper.tri(target=M, diag=TRUE); diag(M[, 1])
+    var(v[1, ]); colVars(t(v)); rowVars(v); rowSds(v); cumsum(t(v)); scaleApply(M, centres, spreads)
+    normalizeApply(M, lows, highs); lmDS(X=X, y=y, verbose=FALSE); lmDS(X=X, y=y, icpt=2, reg=100, verbose=FALSE)
+    lmCG(X=X, y=y, icpt=1, reg=100, tol=1e-14, maxi=2, verbose=FALSE)
+    lmCG(X=X, y=y, icpt=2, reg=100, tol=1e-14, maxi=2, verbose=FALSE); lmCG(X=X, y=y, tol=0.3, verbose=FALSE)
+    lm(X=X, y=y, icpt=1, tol=0.3, maxi=1, verbose=FALSE); lmPredict(X=M, B=B, ytest=v[1:3, ], icpt=1, verbose=FALSE)
+    lmPredict(X=A, B=B, ytest=v[1:3, ], icpt=0, verbose=FALSE)
+    lmPredict(X=A, B=B[1:3, ], ytest=v[1:3, ], verbose=FALSE); matrix(M, rows=1, cols=9, byrow=FALSE)
+    matrix(NaN, rows=2, cols=2); seq(5, 1, -2); seq(1, 1)
+    rand(rows=2, cols=2, min=3, max=3, pdf="uniform", sparsity=1, seed=3)
+    cdf(target=1.3, dist="f", df1=3, df2=7, lower.tail=FALSE); cdf(target=1.3, dist="normal", mean=1, sd=2)
+    cdf(target=1.3, dist="chisq", df=2); cdf(target=1.3, dist="t", df=2); cdf(target=1.3, dist="exp"); pexp(target=-1)
+    pnorm(target=NaN); pchisq(target=-1, df=2); qnorm(target=0); icdf(target=0.3, dist="normal", mean=1, sd=2)
+    as.double(as.logical(NaN)); as.double(TRUE); round(matrix("0.5 1.5 2.5 -0.5 -1.5 -2.5", rows=1, cols=6))
+    append(M, A); rev(t(v)); rowIndexMax(matrix(NaN, rows=2, cols=2)); rowIndexMin(S * 0); rowIndexMax(-abs(A))
+    colMins(cbind(code, coin)); colMaxs(cbind(code, coin)); min(code)
+    max(replace(target=code, pattern=2, replacement=NaN))
+    mean(is.na(rowSums(G))); Zm; Zm2; Nm
     """.replace("\n", ";").split(";"),
 ]
 LIKE_SYSTEMDS = [call.strip() for call in LIKE_SYSTEMDS if call.strip() not in ("", "colProds(M)")]
@@ -100,6 +159,16 @@ BY_FORMULA = {
     "mean(y, w)": np.average(TARGET, weights=abs(TARGET) + 1),
     "colProds(M)": [math.nan, math.nan, 0.75 * -0.625 * 0.125],
     'aggregate(target=v, groups=k, fn="count", weights=v)': [[7], [2.5], [11.5]],
+    "order(target=M, by=1, index.return=TRUE)": [[2], [3], [1]],
+    "order(target=M, by=2, decreasing=TRUE, index.return=TRUE)": [[2], [3], [1]],
+    'aggregate(target=A[, 1], groups=M[, 1] + 2, fn="sum")': [[0], [0.875]],
+    "qnorm(0.5, 1, 2, lower.tail=FALSE)": 1,
+    "qexp(0.3, 2, lower.tail=FALSE)": -math.log(0.3) / 2,
+    "qchisq(0.3, 2, lower.tail=FALSE)": -2 * math.log(0.3),
+    "qf(0.3, 2, 2, lower.tail=FALSE)": 0.7 / 0.3,
+    'icdf(target=0.3, dist="exp", lower.tail=FALSE)': -math.log(0.3),
+    "pcaTransform(t(k[1:3, ]), S)": [6, 8, 4],
+    "pcaInverse(t(k[1:3, ]), S)": [6, 8, 4],
     "as.boolean(0)": 0,
     "softmax(t(k[1:2, ]))": [1 / (1 + math.e), math.e / (1 + math.e)],
     "ifRefused(max(y), -1)": -1,
