@@ -19,6 +19,7 @@ class Numeric:
     """Fills the missing cells, and then clips. `complete` says that the rows of the fit lacked none.
 
     `fill` is NaN if they lacked none and nothing was learned to fill with. The model then scores no row that lacks one.
+    `constant` is the one value of the fit's rows, if they had only one. The fit is given zeros, which no sum rounds.
     """
 
     variable: Variable
@@ -27,6 +28,7 @@ class Numeric:
     upper: float = math.inf
     complete: bool = True
     indicator: bool = False
+    constant: float | None = None
 
     @property
     def features(self) -> list[str]:
@@ -48,6 +50,8 @@ class Numeric:
             dml = f"replace(target = {dml}, pattern = NaN, replacement = {_dml.number(self.fill)})"
         for function, limit in (("max", self.lower), ("min", self.upper)):
             dml = f"{function}({dml}, {_dml.number(limit)})" if math.isfinite(limit) else dml
+        if fitting and self.constant is not None:
+            dml = f"(0 * {dml})"
         return _dml.cbind([dml] + [f"is.nan({values})"] * self.indicator)
 
     def features_dml(self, values: str, fitting: bool = False) -> str:

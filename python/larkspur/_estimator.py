@@ -6,7 +6,7 @@ import math
 import os
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from importlib import resources
 from pathlib import Path
 from typing import Any, ClassVar, Self
@@ -28,6 +28,9 @@ from .job import Result
 
 READS = re.compile(r"^X = read\(\$X\)\n(y = read\(\$Y\)\n)?(weight = 1\noffset = 0\nwidths = .*\n)?", re.MULTILINE)
 FORMAT = 1
+
+ROUNDING = 1e-12
+"""A column whose variance is less may have only one value, and rounding in its mean."""
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -106,7 +109,9 @@ class Estimator(Preparation):
                 raise errors.TooFewRows(problem, remedy)
             _arguments.warn(f"left out of the model: {problem}")
         encoders = [encoder for encoder in encoders if encoder.features]
-        spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
+        blocks = [_fitting_dml(survey.selection, encoder) for encoder in encoders]
+        spreads = survey.answer([optional(f"sum(colVars({block}))") for block in blocks])
+        encoders = survey.run(together(map(_noting_constant, encoders, blocks, spreads)))
         if refused := [encoder for encoder, spread in zip(encoders, spreads) if not np.isfinite(spread)]:
             require_finite(survey, refused)
             problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
@@ -220,6 +225,14 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
 
 def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
+
+
+def _noting_constant(encoder: Encoder, block: str, variance: Matrix) -> Task[Encoder]:
+    if isinstance(encoder, Numeric) and not encoder.indicator and variance < ROUNDING:
+        [mean] = yield from ask(optional(f"mean({block})"))
+        if math.sqrt(abs(variance.item())) < 1e-14 * abs(mean):
+            return replace(encoder, constant=float(mean))
+    return encoder
 
 
 def require_finite(survey: Survey, encoders: list[Encoder]) -> None:

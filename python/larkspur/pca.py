@@ -50,7 +50,8 @@ class PCA(Estimator):
         self.n_components_ = len(self.components_)
         self.explained_variance_ = result["variances"][:, 0]
         self.explained_variance_ratio_ = result["shares"][:, 0]
-        self.mean_, self.scale_ = result["scaling"]
+        constants = [getattr(encoder, "constant", None) or 0 for encoder in encoders for _ in encoder.features]
+        self.mean_, self.scale_ = result["scaling"][0] + constants, result["scaling"][1]
         return self
 
     def transform(self, X: Any) -> Matrix:

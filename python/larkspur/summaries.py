@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments, _dml
+from . import _arguments, _dml, errors
 from ._bins import ONLY_MISSING, Bin, Bins, check_bins, common_bins, grouped, indicators, union
 from ._classing import merged_for
-from ._labels import labelled, table
+from ._labels import Matrix, labelled, table
 from ._partition import Cell, count_in, partition
 from ._quantiles import Quantile, partition_near, quantile
 from ._selection import Columns, Variable
@@ -132,6 +132,19 @@ def correlation(client: "Client", dataset: str, columns: Columns = None, *, wher
     survey = Survey(Snapshot(client), dataset, where)
     variables = _numeric(survey, columns)
     values, missing = zip(*survey.run(together(_without_infinities(survey, variable) for variable in variables)))
+    try:
+        matrix = _correlations(survey, values, missing)
+    except errors.NumericallyUnstable:
+        # A column with one value has none, but rounding in its mean makes it seem to vary.
+        constant = survey.run(together(map(_is_constant, values)))
+        if not any(constant):
+            raise
+        matrix = _correlations(survey, values, np.where(constant, np.nan, missing).tolist())
+    names = [variable.name for variable in variables]
+    return labelled(matrix, names, names)
+
+
+def _correlations(survey: Survey, values: Sequence[str], missing: Sequence[float]) -> Matrix:
     whole = [number for number, found in enumerate(missing) if found == 0]
     matrix = np.full((len(values), len(values)), np.nan)
     if whole:
@@ -143,8 +156,12 @@ def correlation(client: "Client", dataset: str, columns: Columns = None, *, wher
     tasks = (_pairwise(values[i], values[j], complete={i, j} <= set(whole)) for i, j in pairs)
     for (i, j), found in zip(pairs, survey.run(together(tasks))):
         matrix[i, j] = matrix[j, i] = found
-    names = [variable.name for variable in variables]
-    return labelled(matrix, names, names)
+    return matrix
+
+
+def _is_constant(values: str) -> Task[bool]:
+    least, most = yield _extremes(values)
+    return bool(least == most)
 
 
 def bin_table(variable: Variable, bins: Sequence[Bin], columns: dict[str, Any]) -> Any:
@@ -227,19 +244,22 @@ def _counts(survey: Survey, cells: Sequence[Cell]) -> dict[str, Any]:
 
 def _moments(values: str, present: float) -> Task[dict[str, float]]:
     """Where the missing cells may not be counted, a sum without a count would serve only to work theirs out."""
-
-    def filled(value: float) -> str:
-        return f"replace(target = {values}, pattern = NaN, replacement = {_dml.number(value)})"
-
     if present == 0:
         return dict.fromkeys(["mean", "std", "min", "max"], math.nan)
-    questions = [optional(f"min({filled(math.inf)})"), optional(f"max({filled(-math.inf)})")]
-    least, most, *total = yield questions + [optional(f"sum({filled(0)})")] * bool(present > 0)
+    least, most, *total = yield _extremes(values) + [optional(f"sum({_filled(values, 0)})")] * bool(present > 0)
     mean = total[0][0] / present if total else math.nan
     squares = math.nan
     if math.isfinite(mean):
-        [squares] = yield from ask(optional(f"sum(({filled(mean)} - {_dml.number(mean)}) ^ 2)"))
+        [squares] = yield from ask(optional(f"sum(({_filled(values, mean)} - {_dml.number(mean)}) ^ 2)"))
     return {"mean": mean, "std": math.sqrt(squares / max(present - 1, 1)), "min": least[0], "max": most[0]}
+
+
+def _extremes(values: str) -> list[Question]:
+    return [optional(f"min({_filled(values, math.inf)})"), optional(f"max({_filled(values, -math.inf)})")]
+
+
+def _filled(values: str, fill: float) -> str:
+    return f"replace(target = {values}, pattern = NaN, replacement = {_dml.number(fill)})"
 
 
 def _numeric(survey: Survey, columns: Columns) -> list[Variable]:

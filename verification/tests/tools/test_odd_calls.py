@@ -6,7 +6,7 @@ import larkspur
 import numpy as np
 import pandas as pd
 import pytest
-from larkspur import GLM, LogisticRegression, Ridge, errors
+from larkspur import GLM, PCA, LogisticRegression, Ridge, errors
 from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.cluster import running_cluster
@@ -22,6 +22,7 @@ def _loans(rows: int = 3000) -> pd.DataFrame:
         "x": x,
         "z": random.normal(size=rows),
         "y": (random.logistic(size=rows) < x - 1).astype(int),
+        "fee": np.full(rows, 0.1),
         "even": np.arange(rows) % 2,
         "claims": random.poisson(np.exp(0.3 * x)),
         "status": np.where(random.logistic(size=rows) < x, "bad", "good"),
@@ -125,6 +126,16 @@ def test_even_odds_count_as_a_prediction_of_the_first_class(client):
 def test_a_model_whose_penalty_left_no_slope_is_validated(client):
     found = LogisticRegression(penalty="l1", C=1e-6, client=client).fit("loans", "y", ["x"]).validate("loans", "y")
     assert (found.auc_bounds, found.ks_bounds) == ((0.5, 0.5), (0, 0))
+
+
+@pytest.mark.parametrize("fee", ["fee", "fee + 0 * acct"], ids=["whole", "with gaps"])
+def test_a_constant_that_sums_would_round_is_a_column_like_any_other_constant(client, fee):
+    for model in (Ridge(client=client), LogisticRegression(client=client)):
+        alone = model.fit("loans", "y", ["x"]).decision_function(LOANS)
+        assert_allclose(model.fit("loans", "y", ["x", fee]).decision_function(LOANS), alone, atol=1e-9)
+    columns = ["x", "claims", fee]
+    assert_allclose(PCA(1, client=client).fit("loans", columns=columns).mean_, LOANS[["x", "claims", "fee"]].mean())
+    assert_allclose(client.correlation("loans", columns), LOANS[["x", "claims", "fee"]].corr(), rtol=1e-9)
 
 
 def test_a_label_whose_event_is_the_other_class_is_refused(client):
