@@ -44,8 +44,8 @@ class PooledRunTest {
 
     @Test
     void aWholeArgumentThatADoubleCannotHoldIsRefusedHoweverManyItsDigits() throws IOException {
-        run("print($id)", "id=9007199254740993").failed(Exit.BAD_SCRIPT);
-        run("print($id)", "id=1234567890123456789").failed(Exit.BAD_SCRIPT);
+        run("print($id)", "id=9007199254740993").failed(Exit.BAD_SCRIPT, "whole number");
+        run("print($id)", "id=1234567890123456789").failed(Exit.BAD_SCRIPT, "whole number");
     }
 
     @Test
