@@ -26,6 +26,7 @@ class PCA(Estimator):
     @restarting
     def fit(self, X: str, y: None = None, columns: Columns = None, *, where: str | None = None) -> Self:
         """`X` names a dataset, and `where` a cohort, as in "age <= 30". By default, text columns are left out."""
+        self._forget_fit()
         if y is not None:
             raise ValueError(f"a PCA takes no label: to choose columns, give columns={y!r}")
         _arguments.true_or_false("standardize", self.standardize)
@@ -49,7 +50,8 @@ class PCA(Estimator):
         self.n_components_ = len(self.components_)
         self.explained_variance_ = result["variances"][:, 0]
         self.explained_variance_ratio_ = result["shares"][:, 0]
-        self.mean_, self.scale_ = result["scaling"]
+        constants = [getattr(encoder, "constant", None) or 0 for encoder in encoders for _ in encoder.features]
+        self.mean_, self.scale_ = result["scaling"][0] + constants, result["scaling"][1]
         return self
 
     def transform(self, X: Any) -> Matrix:
