@@ -449,6 +449,14 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1112](1112-an-overdraft-that-was-not-needed.md) | H18: an overdraft that the heap did not need |
 | [1113](1113-what-the-rewrites-remember.md) | H1: what a running job's rewrites remember was charged to nobody |
 | [1114](1114-leads-about-the-coordinator.md) | Leads about the coordinator, and what came of them |
+| [1130](1130-parquet-names-and-dates.md) | Three ways in which a Parquet file was misread |
+| [1131](1131-arguments-under-the-c-locale.md) | Arguments under the C locale |
+| [1132](1132-names-and-dates-in-expressions.md) | Names and dates that an expression misread |
+| [1133](1133-cells-whose-type-was-guessed.md) | Cells whose type a reader had guessed |
+| [1134](1134-a-fit-that-changed-afterwards.md) | A fit that changed afterwards |
+| [1135](1135-models-without-slopes.md) | Models without slopes, and columns with one value |
+| [1136](1136-a-ridges-approximate-errors.md) | A ridge's approximate standard errors |
+| [1137](1137-the-smaller-findings.md) | The smaller findings in the client, the command and the language |
 | [1150](1150-a-page-that-the-disk-cannot-read.md) | A page that the disk cannot read |
 | [1151](1151-what-a-member-can-separate.md) | Sums that a member can take apart, and paths that it can choose |
 | [1152](1152-a-tied-row-in-the-estimated-error.md) | A tied row in the estimated error |
