@@ -33,8 +33,12 @@ public record Analyst(HttpClient http, URI api, String token) {
     }
 
     public Reply send(String method, String path, byte[] body) {
+        return send(method, path, body, Coordinators.PATIENCE);
+    }
+
+    private Reply send(String method, String path, byte[] body, Duration patience) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(api + path))
-                .timeout(Duration.ofSeconds(90))
+                .timeout(patience.plusSeconds(30))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         if (token != null) {
             request.header("Authorization", "Bearer " + token);
@@ -88,6 +92,12 @@ public record Analyst(HttpClient http, URI api, String token) {
     }
 
     public JsonNode awaitEnd(String id) {
-        return get("/v1/jobs/" + id + "?wait=60").json();
+        return awaitEnd(id, Coordinators.PATIENCE);
+    }
+
+    /** In one long poll. */
+    public JsonNode awaitEnd(String id, Duration patience) {
+        return send("GET", "/v1/jobs/" + id + "?wait=" + patience.toSeconds(), new byte[0], patience)
+                .json();
     }
 }

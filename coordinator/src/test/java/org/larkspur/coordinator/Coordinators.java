@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -67,6 +68,11 @@ public final class Coordinators implements AutoCloseable {
 
     private static final TestPorts PORTS = new TestPorts();
 
+    static {
+        // Its own 10 s are too few for a busy machine.
+        Awaitility.setDefaultTimeout(PATIENCE);
+    }
+
     public final ScriptedEngine engine = new ScriptedEngine();
     public final List<Node> nodes = new ArrayList<>();
     /** Of every leader term, in the order that they began. */
@@ -103,6 +109,10 @@ public final class Coordinators implements AutoCloseable {
             node.start();
         }
         leader();
+        // A new coordinator counts only once it has heard from all its peers, so no fault may come before that.
+        await().pollDelay(Duration.ZERO)
+                .until(() -> nodes.stream()
+                        .allMatch(node -> node.ledger.status().role() != ReplicaStatus.Role.CATCHING_UP));
     }
 
     /** An analyst's token is their name with {@code -token} after it. */

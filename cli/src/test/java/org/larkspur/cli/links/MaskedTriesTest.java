@@ -3,6 +3,7 @@ package org.larkspur.cli.links;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,9 @@ class MaskedTriesTest {
 
     /** Only the gate can make a share, so this is the outcome of a try that both sites ran. */
     private static final Refusal MET = Refusal.KEYS_INTERLEAVE;
+
+    private static final VirtualThreadSchedulerMXBean VIRTUAL_THREADS =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
     private final RoomForOne lender = new RoomForOne(false);
     private final RoomForOne partner = new RoomForOne(true);
@@ -182,9 +187,11 @@ class MaskedTriesTest {
         }
     }
 
-    /** A build has a thread of its own, which the simulation does not wait for. */
+    /** A build has a virtual thread of its own, which the simulation does not wait for. The clock must not outrun it. */
     private void tick() throws InterruptedException {
-        Thread.sleep(2);
+        do {
+            Thread.sleep(2);
+        } while (VIRTUAL_THREADS.getQueuedVirtualThreadCount() + VIRTUAL_THREADS.getMountedVirtualThreadCount() > 0);
         world.advance(0.25);
         lender.dropIfUnwanted();
         partner.dropIfUnwanted();

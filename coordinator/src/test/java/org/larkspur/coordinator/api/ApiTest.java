@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -222,15 +223,20 @@ class ApiTest {
 
     @Test
     void aBurstRunsAllAtOnceAndItsLongPollsBlockNobody() throws Exception {
+        // The first poll must outlast the whole burst's arrival, and all that follows.
+        Duration poll = Duration.ofMinutes(10);
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<JsonNode>> ends = IntStream.range(0, 300)
                     .mapToObj(i -> cluster.leader().as(i % 2 == 0 ? "ada" : "bob"))
-                    .map(analyst -> clients.submit(() -> analyst.awaitEnd(analyst.submit("{'script': 'hold'}"))))
+                    .map(analyst -> clients.submit(() -> analyst.awaitEnd(analyst.submit("{'script': 'hold'}"), poll)))
                     .toList();
-            await().atMost(Coordinators.PATIENCE).until(() -> cluster.engine.started.size() == 300);
-            cluster.leader().as("cy").complete(1, 1);
+            try {
+                await().atMost(poll.dividedBy(3)).until(() -> cluster.engine.started.size() == 300);
+                cluster.leader().as("cy").complete(1, 1);
+            } finally {
+                cluster.engine.release.countDown();
+            }
 
-            cluster.engine.release.countDown();
             for (Future<JsonNode> end : ends) {
                 assertThat(end.get().get("state").asText()).isEqualTo("COMPLETED");
             }

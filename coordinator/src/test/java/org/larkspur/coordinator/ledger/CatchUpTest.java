@@ -195,14 +195,9 @@ class CatchUpTest {
         }
     }
 
-    /** A new coordinator counts only once it has heard from both its peers, so no fault may come before that. */
     private Coordinators start() throws IOException {
-        Coordinators cluster = new Coordinators(
+        return new Coordinators(
                 folder, 3, JobLimits.STANDARD, new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, LOG_ENTRIES));
-        await().atMost(Coordinators.PATIENCE)
-                .until(() -> cluster.nodes.stream()
-                        .allMatch(node -> node.ledger.replica().hasCaughtUp()));
-        return cluster;
     }
 
     /** Only a whole segment can be cut from the log. */
