@@ -151,10 +151,13 @@ final class Simulation implements AutoCloseable {
         }
     }
 
-    /** Runs a job on a thread of its own, until it has to wait. */
+    /**
+     * Runs a job on a thread of its own, until it has to wait. The thread is virtual, because such a one counts as runnable
+     * from the moment that it is woken. A platform thread seems to wait until it gets a core, and the clock would outrun it.
+     */
     <T> Future<T> begin(Callable<T> job) {
         FutureTask<T> task = new FutureTask<>(job);
-        jobs.put(Thread.ofPlatform().daemon().start(task), task);
+        jobs.put(Thread.ofVirtual().start(task), task);
         awaitJobs();
         return task;
     }
