@@ -111,8 +111,8 @@ public final class Coordinators implements AutoCloseable {
         leader();
         // A new coordinator counts only once it has heard from all its peers, so no fault may come before that.
         await().pollDelay(Duration.ZERO)
-                .until(() -> nodes.stream()
-                        .allMatch(node -> node.ledger.status().role() != ReplicaStatus.Role.CATCHING_UP));
+                .until(() ->
+                        nodes.stream().allMatch(node -> node.ledger.status().role() != ReplicaStatus.Role.CATCHING_UP));
     }
 
     /** An analyst's token is their name with {@code -token} after it. */

@@ -2,7 +2,9 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,9 +49,16 @@ final class Folders {
         }
     }
 
+    /** A running coordinator may delete a file between its listing and its visit. */
     private static List<Path> walk(Path folder) throws IOException {
-        try (Stream<Path> paths = Files.walk(folder)) {
-            return paths.toList();
+        while (true) {
+            try (Stream<Path> paths = Files.walk(folder)) {
+                return paths.toList();
+            } catch (UncheckedIOException e) {
+                if (!(e.getCause() instanceof NoSuchFileException)) {
+                    throw e;
+                }
+            }
         }
     }
 }
