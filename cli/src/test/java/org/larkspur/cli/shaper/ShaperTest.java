@@ -11,26 +11,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** A link may never be faster than asked. It must also be about that fast, once the machine has time for it. */
+/** A link may never be faster than asked. The bounds on slowness are generous, since tests share their machine. */
 class ShaperTest {
     private static final int MB = 1_000_000;
-    private static final int PATIENCE_MILLIS = 120_000;
 
     @Test
     void aMessageTakesTheRoundTripThatWasAskedFor() throws Exception {
         try (TestNetwork network = new TestNetwork(80, 1000, "a")) {
-            TestNetwork.Ends ends = network.connect("a");
-            assertSomeTry(millis -> millis <= 100, () -> {
-                double best = bestRoundTripMs(ends);
-                assertThat(best).isGreaterThanOrEqualTo(80);
-                return best;
-            });
+            assertThat(bestRoundTripMs(network.connect("a"))).isBetween(80.0, 100.0);
         }
     }
 
@@ -54,48 +46,39 @@ class ShaperTest {
 
     @Test
     void bytesTravelAtTheRateThatWasAskedForInEachDirection() throws Exception {
-        assertSomeTry(millis -> millis <= 1500, () -> {
-            try (TestNetwork network = new TestNetwork(80, 100, "a")) {
-                TestNetwork.Ends ends = network.connect("a");
-                CompletableFuture<Double> up = transfer(ends.site(), ends.hub(), 10 * MB);
-                CompletableFuture<Double> down = transfer(ends.hub(), ends.site(), 10 * MB);
-                assertThat(List.of(up.get(), down.get())).allMatch(each -> each >= 835);
-                assertThat(network.shaper.traffic().get("a")).isEqualTo(new LinkTraffic(10 * MB, 10 * MB));
-                return Math.max(up.get(), down.get());
-            }
-        });
+        try (TestNetwork network = new TestNetwork(80, 100, "a")) {
+            TestNetwork.Ends ends = network.connect("a");
+            CompletableFuture<Double> up = transfer(ends.site(), ends.hub(), 10 * MB);
+            CompletableFuture<Double> down = transfer(ends.hub(), ends.site(), 10 * MB);
+            assertThat(up.get()).isBetween(835.0, 1500.0);
+            assertThat(down.get()).isBetween(835.0, 1500.0);
+            assertThat(network.shaper.traffic().get("a")).isEqualTo(new LinkTraffic(10 * MB, 10 * MB));
+        }
     }
 
     @Test
     void sitesShareTheCoordinatorsRateEvenly() throws Exception {
-        // A sender that the machine holds up leaves the whole line to the other.
-        assertSomeTry(millis -> millis > 550, () -> {
-            try (TestNetwork network = new TestNetwork(20, 100, "a", "b")) {
-                TestNetwork.Ends a = network.connect("a");
-                TestNetwork.Ends b = network.connect("b");
-                long start = System.nanoTime();
-                CompletableFuture<Double> first = transfer(a.site(), a.hub(), 5 * MB);
-                CompletableFuture<Double> second = transfer(b.site(), b.hub(), 5 * MB);
-                double quicker = Math.min(first.get(), second.get());
-                assertThat(millisSince(start)).isGreaterThan(800);
-                return quicker;
-            }
-        });
+        try (TestNetwork network = new TestNetwork(20, 100, "a", "b")) {
+            TestNetwork.Ends a = network.connect("a");
+            TestNetwork.Ends b = network.connect("b");
+            long start = System.nanoTime();
+            CompletableFuture<Double> first = transfer(a.site(), a.hub(), 5 * MB);
+            CompletableFuture<Double> second = transfer(b.site(), b.hub(), 5 * MB);
+            assertThat(List.of(first.get(), second.get())).allMatch(millis -> millis > 550);
+            assertThat(millisSince(start)).isGreaterThan(800);
+        }
     }
 
     @Test
     void aSmallMessageDoesNotQueueBehindABulkTransfer() throws Exception {
-        assertSomeTry(millis -> millis < 60, () -> {
-            try (TestNetwork network = new TestNetwork(20, 10, "a")) {
-                TestNetwork.Ends bulk = network.connect("a");
-                TestNetwork.Ends small = network.connect("a");
-                CompletableFuture<Double> transfer = transfer(bulk.site(), bulk.hub(), 20 * MB);
-                Thread.sleep(200);
-                double best = bestRoundTripMs(small);
-                assertThat(transfer).isNotDone();
-                return best;
-            }
-        });
+        try (TestNetwork network = new TestNetwork(20, 10, "a")) {
+            TestNetwork.Ends bulk = network.connect("a");
+            TestNetwork.Ends small = network.connect("a");
+            CompletableFuture<Double> transfer = transfer(bulk.site(), bulk.hub(), 20 * MB);
+            Thread.sleep(200);
+            assertThat(bestRoundTripMs(small)).isLessThan(60);
+            assertThat(transfer).isNotDone();
+        }
     }
 
     @Test
@@ -165,16 +148,6 @@ class ShaperTest {
             assertThat(written.get()).isLessThan(100 * MB);
             assertThat(ends.hub().getInputStream().readNBytes(100 * MB)).hasSize(100 * MB);
         }
-    }
-
-    /** For a bound that a busy machine can break. One that it cannot belongs inside the measurement, and binds every try. */
-    private static void assertSomeTry(Predicate<Double> bound, Callable<Double> measurement) throws Exception {
-        long start = System.nanoTime();
-        double millis = measurement.call();
-        while (!bound.test(millis) && millisSince(start) < PATIENCE_MILLIS) {
-            millis = measurement.call();
-        }
-        assertThat(millis).matches(bound);
     }
 
     private static double bestRoundTripMs(TestNetwork.Ends ends) throws IOException {
