@@ -444,6 +444,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
 | [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
 | [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [1050](1050-a-clock-that-outran-its-jobs.md) | A simulated clock that outran its jobs |
+| [1051](1051-tests-that-needed-a-quiet-machine.md) | Tests that needed a quiet machine |
 | [1110](1110-a-stalled-leader-falls-silent-at-once.md) | H6: a stalled leader falls silent at once |
 | [1111](1111-ledgers-that-differ-share-their-results.md) | L1: ledgers that differ give each other their results |
 | [1112](1112-an-overdraft-that-was-not-needed.md) | H18: an overdraft that the heap did not need |
