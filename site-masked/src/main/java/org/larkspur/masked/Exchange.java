@@ -14,6 +14,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
+import org.larkspur.gate.RowStream;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.filter.FoldLimit;
@@ -31,8 +32,8 @@ import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.Masks;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
+import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.scan.Request;
-import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -84,7 +85,10 @@ final class Exchange {
     }
 
     private boolean isStuck() {
-        long scanned = here.site().evaluator().gauges().scannedBytes();
+        Evaluator evaluator = here.site().evaluator();
+        long scanned = evaluator.isEvaluating(assignment.stamp().attempt())
+                ? evaluator.gauges().scannedBytes()
+                : 0;
         return line.filter(open -> stalls.isStuck(open, scanned)).isPresent();
     }
 
@@ -233,7 +237,7 @@ final class Exchange {
                 assignment.side().lineage());
     }
 
-    private RowCursor range(List<RowExpr> roots) {
+    private RowStream range(List<RowExpr> roots) {
         Purpose purpose = assignment.purpose();
         Request request =
                 here.site().evaluator().request(purpose.stamp().attempt(), purpose.analyst(), snapshot, ownRules);
@@ -242,14 +246,14 @@ final class Exchange {
                 assignment.side().roots(),
                 shape.rows(),
                 request.kept().folds());
-        return here.site()
+        return stalls.counting(here.site()
                 .evaluator()
                 .cursor(
                         request,
                         base().holding().dataset(),
                         roots,
                         assignment.deal().getFirstRow(),
-                        shape.rows());
+                        shape.rows()));
     }
 
     private Table base() {

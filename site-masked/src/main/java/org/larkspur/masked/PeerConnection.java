@@ -18,6 +18,7 @@ import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.masked.KeepAlives;
 import org.larkspur.site.boundary.Logged;
 
 /**
@@ -25,7 +26,7 @@ import org.larkspur.site.boundary.Logged;
  * One of no length is a keep-alive. Any threads may write while one reads.
  */
 final class PeerConnection implements AutoCloseable {
-    private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+    private static final Duration AFTER_HANGING_UP = Duration.ofSeconds(5);
 
     /** A site that is at work sends keep-alives, so this is a broken link, or a peer that has stopped. */
     private static final Duration DEAD = Duration.ofSeconds(60);
@@ -106,10 +107,14 @@ final class PeerConnection implements AutoCloseable {
     }
 
     <M extends Message> M readFrame(M prototype) throws IOException {
+        return readFrame(prototype, MOST_FRAME_BYTES);
+    }
+
+    <M extends Message> M readFrame(M prototype, int mostBytes) throws IOException {
         byte[] header = new byte[Integer.BYTES];
         read(header, header.length);
         int length = ByteBuffer.wrap(header).getInt();
-        if (length < 0 || length > MOST_FRAME_BYTES) {
+        if (length < 0 || length > mostBytes) {
             throw new IOException("a frame of an impossible length");
         }
         byte[] body = new byte[length];
@@ -119,7 +124,7 @@ final class PeerConnection implements AutoCloseable {
 
     /** True once in each period, for the one thread that sends them. */
     boolean takeKeepAliveTurn() {
-        if (!clock.hasPassed(KEEP_ALIVE, keptAliveAt)) {
+        if (!clock.hasPassed(KeepAlives.PERIOD, keptAliveAt)) {
             return false;
         }
         keptAliveAt = clock.nanos();
@@ -146,7 +151,7 @@ final class PeerConnection implements AutoCloseable {
 
     /** After the peer has hung up, this site gets a moment in which to finish, or to come to a refusal of its own. */
     boolean isDead() {
-        return input.hasBeenSilentFor(input.hasEnded() ? KEEP_ALIVE : DEAD);
+        return input.hasBeenSilentFor(input.hasEnded() ? AFTER_HANGING_UP : DEAD);
     }
 
     boolean isOpen() {

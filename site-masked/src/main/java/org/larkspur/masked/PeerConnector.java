@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -31,6 +32,7 @@ final class PeerConnector implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnector.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 15_000;
     private static final int MOST_HANDSHAKES = 128;
+    private static final int MOST_OPT_IN_BYTES = 4096;
 
     /** A connection, and what the caller said first. */
     record Call(PeerConnection connection, PeerWire.OptIn optIn) {}
@@ -43,7 +45,10 @@ final class PeerConnector implements AutoCloseable {
     private final PolicyFile policy;
     private final Optional<ServerSocket> port;
     private final EvictableCallers pending = new EvictableCallers(MOST_HANDSHAKES);
-    private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES);
+
+    /** For each site by itself, so that one that calls and says nothing keeps no other out. */
+    private final Map<SiteId, Semaphore> handshakes = new ConcurrentHashMap<>();
+
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
     PeerConnector(MaskedExchange.Site site, AwakeClock clock) throws IOException {
@@ -152,15 +157,17 @@ final class PeerConnector implements AutoCloseable {
         if (!policy.current().exchangesWith(connection.peer())) {
             throw new IOException("the policy does not allow masked exchange with " + connection.peer());
         }
-        if (!handshakes.tryAcquire()) {
+        Semaphore calls = handshakes.computeIfAbsent(connection.peer(), _ -> new Semaphore(MOST_HANDSHAKES));
+        if (!calls.tryAcquire()) {
             return false;
         }
         try {
-            Call call = new Call(connection, connection.readFrame(PeerWire.OptIn.getDefaultInstance()));
+            Call call =
+                    new Call(connection, connection.readFrame(PeerWire.OptIn.getDefaultInstance(), MOST_OPT_IN_BYTES));
             socket.setSoTimeout(0);
             return hold(new CallKey(connection.peer(), call.optIn().getStamp()), call);
         } finally {
-            handshakes.release();
+            calls.release();
         }
     }
 

@@ -1,24 +1,26 @@
 package org.larkspur.masked;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.RowStream;
 import org.larkspur.protocol.link.AwakeClock;
 
 /**
  * Tells whether this site is stuck in a try. Its peer cannot, since it hears the same keep-alives from a site at work.
- * For one thread.
+ * One thread asks.
  */
 final class StallDetector {
     /** No limit on a try or a pass, but on the time between two blocks of rows or two messages. */
     private static final Duration LONGEST = Duration.ofMinutes(10);
 
-    /**
-     * @param scannedBytes for any job, since the try's own pass may be waiting its turn
-     * @param transfers the reads and writes on the try's connection, apart from keep-alives
-     */
-    private record Progress(long scannedBytes, long transfers) {}
+    /** @param transfers the reads and writes on the try's connection, apart from keep-alives */
+    private record Progress(long scannedBytes, long rowsRead, long transfers) {}
 
+    private final AtomicLong rowsRead = new AtomicLong();
     private final AwakeClock clock;
-    private Progress last = new Progress(0, 0);
+    private Progress last = new Progress(0, 0, 0);
     private long movedAt;
 
     StallDetector(AwakeClock clock) {
@@ -26,9 +28,40 @@ final class StallDetector {
         this.movedAt = clock.nanos();
     }
 
-    /** A site that waits for its peer is not the one that is stuck. */
+    /** The same rows, each of which counts as progress. */
+    RowStream counting(RowStream rows) {
+        return new RowStream() {
+            @Override
+            public int advance() {
+                int count = rows.advance();
+                rowsRead.addAndGet(count);
+                return count;
+            }
+
+            @Override
+            public double[] values(int root) {
+                return rows.values(root);
+            }
+
+            @Override
+            public Optional<Refusal> refusal() {
+                return rows.refusal();
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
+    }
+
+    /**
+     * A site that waits for its peer is not the one that is stuck.
+     *
+     * @param scannedBytes for any job while the try's own pass may be waiting its turn, and otherwise zero
+     */
     boolean isStuck(PeerConnection line, long scannedBytes) {
-        Progress now = new Progress(scannedBytes, line.transfers());
+        Progress now = new Progress(scannedBytes, rowsRead.get(), line.transfers());
         if (line.waitsForPeer() || !now.equals(last)) {
             last = now;
             movedAt = clock.nanos();

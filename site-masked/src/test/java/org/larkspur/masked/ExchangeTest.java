@@ -20,14 +20,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Refusal;
@@ -213,6 +217,69 @@ class ExchangeTest {
         } finally {
             strangers.forEach(PeerConnector::closeQuietly);
         }
+    }
+
+    @Test
+    void aSiteThatCallsAndSendsOnlyKeepAlivesKeepsNoOtherLenderOut() throws Exception {
+        start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
+        SocketFactory rival = AUTHORITY.issueToSite("rival").sslContext().getSocketFactory();
+        List<Socket> calls = new ArrayList<>();
+        try {
+            for (int i = 0; i < 140; i++) {
+                calls.add(rival.createSocket(port.getHostString(), port.getPort()));
+                calls.forEach(ExchangeTest::keepAlive);
+            }
+            assertThat(begin(FIRST_ROW, seed(1), seed(2)).lenders).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            calls.forEach(PeerConnector::closeQuietly);
+        }
+    }
+
+    private static void keepAlive(Socket call) {
+        try {
+            call.getOutputStream().write(new byte[Integer.BYTES]);
+        } catch (IOException turnedAway) {
+            PeerConnector.closeQuietly(call);
+        }
+    }
+
+    /** Both sites are told the same, so that their opt-ins agree wherever they can. */
+    @ParameterizedTest
+    @CsvSource({
+        "30, 1500, 0, 0",
+        "19999, 1500, 0, 0",
+        "19999, 1501, 0, 0",
+        "20000, 9223372036854775807, 0, 0",
+        "20000, 1500, 1, 0",
+        "20000, 1500, -1, 0",
+        "20000, 1500, 0, 20001"
+    })
+    void aForgedDealMovesNoMaskedByte(long rows, long firstRow, int moreCols, int threshold) throws Exception {
+        start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
+        Stamp stamp = new Stamp(new AttemptId(new JobId("build"), 1), 0, 1);
+        Wire.Deal.Builder deal = Wire.Deal.newBuilder()
+                .setJob("job")
+                .setRows(rows)
+                .setThreshold(threshold)
+                .setSeed(seed(1));
+        Wire.Deal toLender = deal.clone()
+                .setPeer("partner")
+                .setCalls(true)
+                .setPeerCols(SHAPE.hostCols() + moreCols)
+                .build();
+        Wire.Deal toPartner = deal.setPeer("lender")
+                .setFirstRow(firstRow)
+                .setPeerCols(SHAPE.callerCols() + moreCols)
+                .build();
+
+        CompletableFuture<AdditiveShare> partners = partner.multiply(stamp, toPartner, wanted::get);
+        assertThat(lender.multiply(stamp, toLender, wanted::get))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableOfType(ExecutionException.class);
+        wanted.set(false);
+
+        assertThat(partners).failsWithin(Duration.ofMinutes(1)).withThrowableOfType(ExecutionException.class);
+        assertThat(lender.logText() + partner.logText()).doesNotContain("\"masked\"");
     }
 
     private void start(Credentials tapAsHost, Credentials tapAsCaller) throws Exception {

@@ -35,8 +35,13 @@ import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.scan.PassResult;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -46,13 +51,17 @@ import org.larkspur.site.store.StoreSettings;
 final class Party implements AutoCloseable {
     static final DatasetName DATA = new DatasetName("data");
     static final AnalystId ADA = new AnalystId("ada");
+    private static final String OTHER_JOB = "other-";
 
     final SiteId id;
     Fragment.Moments side;
     final MaskedExchange joins;
 
-    /** The gate's pass over the site's rows does not end before this does. */
+    /** The gate's verdict does not reach the exchange before this ends. */
     CompletableFuture<?> busyUntil = CompletableFuture.completedFuture(null);
+
+    /** A product's pass waits for its turn in the scan until then. Other jobs' passes do not. */
+    volatile CompletableFuture<?> queuedUntil = CompletableFuture.completedFuture(null);
 
     private final Path root;
     private final SiteStore store;
@@ -87,7 +96,8 @@ final class Party implements AutoCloseable {
                         id, root.resolve("state"), root.resolve("marks"), secret, secret, () -> 50, Duration.ZERO),
                 Map.of(DATA, sourceOf(rows, keys)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
-        evaluator = new Evaluator(1, 16 << 20, root.resolve("spill"));
+        evaluator = new Evaluator(
+                1, new RowMemory(16 << 20, RowMemory.spillFor(16 << 20), root.resolve("spill")), this::queueing);
         joins = new MaskedJoins(
                 new MaskedExchange.Site(
                         credentials,
@@ -134,7 +144,7 @@ final class Party implements AutoCloseable {
                 side.left().zip(BinaryOp.ADD, RowExpr.constant(number + 1)).map(UnaryOp.LOG);
         Work work = new Work(List.of(new Fragment.Sums(Cohort.allOf(DATA), shifted)), Set.of());
         evaluator
-                .evaluate(new AttemptId(new JobId("other-" + number), 1), ADA, store.current(), 50, work)
+                .evaluate(new AttemptId(new JobId(OTHER_JOB + number), 1), ADA, store.current(), 50, work)
                 .join();
     }
 
@@ -160,6 +170,22 @@ final class Party implements AutoCloseable {
         log.close();
         evaluator.close();
         store.close();
+    }
+
+    private Scan queueing(Scan own) {
+        return new Scan() {
+            @Override
+            public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
+                return request.attempt().job().name().startsWith(OTHER_JOB)
+                        ? own.submit(request, cohort, consumer)
+                        : queuedUntil.thenCompose(_ -> own.submit(request, cohort, consumer));
+            }
+
+            @Override
+            public void close() {
+                own.close();
+            }
+        };
     }
 
     private static RowSource sourceOf(Matrix rows, LongUnaryOperator keys) {

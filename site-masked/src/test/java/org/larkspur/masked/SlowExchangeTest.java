@@ -37,7 +37,6 @@ import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.gateway.PeerLost;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.testing.KnownIssue;
 
 /** Two sites have agreed on a product, and one is still busy with its gate's pass. */
 @Timeout(120)
@@ -137,6 +136,7 @@ class SlowExchangeTest {
 
     @Test
     void aSiteThatScansMayBeBusyForTwelveMinutes() throws Exception {
+        lender.queuedUntil = pass;
         Shares shares = agreed();
 
         scanAtTheLenderForTwelveMinutes(shares);
@@ -147,13 +147,12 @@ class SlowExchangeTest {
     }
 
     @Test
-    @KnownIssue("H15: a site that scans for other jobs does not notice that it is stuck in a product")
     void aStuckSiteGivesUpThoughItScansForOthers() throws Exception {
         Shares shares = agreed();
 
         scanAtTheLenderForTwelveMinutes(shares);
 
-        assertThat(shares.partners).isDone();
+        assertThat(shares.partners).failsWithin(Duration.ofMinutes(1));
     }
 
     private void scanAtTheLenderForTwelveMinutes(Shares shares) throws Exception {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.masked.KeepAlives;
 
 /**
  * For how long one site has been unable to reach another, going by all their masked builds. The coordinator hears only of
@@ -15,8 +16,8 @@ final class PeerOutage {
 
     private static final Duration TO_CONNECT = Duration.ofSeconds(15);
 
-    /** Short, since the promise leaves ten seconds in which to end the jobs. */
-    private static final Duration TO_CONNECT_AT_LAST = Duration.ofSeconds(5);
+    /** Short, since the promise leaves ten seconds in which to end the jobs, and dating the outage may take three. */
+    private static final Duration TO_CONNECT_AT_LAST = Duration.ofSeconds(4);
 
     /** Longer than any try takes that cannot connect. With no failure for so long, the link works or nobody has tried it. */
     static final Duration LAPSES = Duration.ofSeconds(40);
@@ -74,7 +75,7 @@ final class PeerOutage {
 
     /** A try broke off, in which the two had heard each other until so long ago. */
     synchronized void brokeOff(Duration silence) {
-        failed(clock.nanos() - silence.toNanos());
+        failed(clock.nanos() - KeepAlives.outageWithin(silence).toNanos());
     }
 
     /** A try that took longer than the wait for a connection was held up by something else, such as a paused site. */

@@ -1,7 +1,6 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
@@ -16,7 +15,6 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -292,11 +290,26 @@ class ReorderedArithmeticTest {
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)",
+                "t(D[, 1:2] * amount) %*% (D[, 3] * amount + z * 1e-3)",
+                "t(D[, 3] * amount - z * 1e-6) %*% (D[, 1:2] * amount)",
+                "sum((D[, 1] * amount) * (D[, 2] * amount + z * 1e-3))"
+            })
+    void aTrueZeroDoesNotDisturbASmallTermBesideIt(String value) throws InterruptedException {
+        scripts.assertRight(withAmounts() + "D = read('levels'); B = " + value);
+    }
+
+    /** The two columns have means of their own, and meet in two rows of every four. */
     @Test
-    @KnownIssue("R10: a large term that is truly zero is taken for one that has balanced")
-    void aTrueZeroDoesNotDisturbASmallTermBesideIt() {
-        String script = withAmounts() + "D = read('levels'); B = t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)";
-        assertThatCode(() -> scripts.assertRight(script)).doesNotThrowAnyException();
+    void aZeroOfColumnsThatShareRowsStillRoundsASmallTerm() throws InterruptedException {
+        consortium
+                .atLenders("a", table(1, (row, _) -> row % 4 == 3 ? 0 : 1))
+                .atLenders("b", table(1, (row, _) -> new double[] {1e11, -1e11, 0, 1e11}[row % 4]));
+
+        assertRightOrRefused(withPartner() + "B = t(read('a')) %*% (read('b') + z)");
     }
 
     private String withAmounts() {
@@ -321,6 +334,31 @@ class ReorderedArithmeticTest {
     @ValueSource(strings = {"sum(x * z * 1e-100) * 1e100", "sum(1e100 * x * z)", "mean(x * (z * 1e-100)) * 1e100"})
     void oneExtremeConstantAcrossSitesCompletes(String value) throws InterruptedException {
         scripts.assertRight(withPartner() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(x * z * 1e-150)",
+                "sum(x * z * 1e-200) * 1e200",
+                "sum(1e200 * x * z) / 1e200",
+                "mean(x * (z * -1e-260))",
+                "sum(x * 1e260 * z)",
+                "sum(x * 1e120 * z * 1e-130)"
+            })
+    void aConstantBeyondAMasksFixedPointCompletes(String value) throws InterruptedException {
+        scripts.assertRight(withPartner() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(exp(x - 120) * 1e-270 * exp(z + 120))",
+                "sum(exp(x + 100) * 1e270 * exp(z - 120))",
+                "sum(x * z * 1e-260 * exp(X[, 2] - 135)) * 1e300"
+            })
+    void aColumnThatSuchAConstantTakesOutOfRangeIsNotBroughtBack(String value) throws InterruptedException {
+        scripts.assertFails(withPartner() + "B = " + value, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Scheduler;
-import org.larkspur.testing.KnownIssue;
+import org.larkspur.protocol.masked.KeepAlives;
 
 /** When two sites that lose each other are given up. */
 class PeerOutageTest {
@@ -44,7 +44,6 @@ class PeerOutageTest {
     }
 
     @Test
-    @KnownIssue("H14: an outage is dated from the last keep-alive, which may be 5 s before the link broke")
     void aLinkThatHealsAfter118SecondsIsNotGivenUp() {
         pass(Duration.ofSeconds(30));
         long broke = now;
@@ -54,6 +53,25 @@ class PeerOutageTest {
         }
 
         assertThat(outage.wasGivenUpSince(broke)).isFalse();
+    }
+
+    /** The link broke either just after the last keep-alive, or just before the next was due. */
+    @Test
+    void wheneverASilentLinkBrokeItIsGivenUp120To130SecondsLater() {
+        for (int silence = 0; silence <= 61; silence++) {
+            pass(Duration.ofMinutes(2));
+            long heard = now;
+            pass(Duration.ofSeconds(silence));
+            outage.brokeOff(Duration.ofSeconds(silence));
+            long latestBreak = Math.min(
+                    now, heard + KeepAlives.PERIOD.plus(AwakeClock.TICK).toNanos());
+            secondsUntilGivenUp();
+
+            assertThat(outage.wasGivenUpSince(
+                            latestBreak + Duration.ofSeconds(120).toNanos()))
+                    .isTrue();
+            assertThat(Duration.ofNanos(now - heard)).isLessThan(Duration.ofSeconds(130));
+        }
     }
 
     @Test

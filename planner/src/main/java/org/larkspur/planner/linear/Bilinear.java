@@ -10,10 +10,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -85,6 +88,8 @@ public final class Bilinear {
     private Rounding rounding = Rounding.NONE;
     private double[] balances = {};
     private boolean believedAZero;
+    private Predicate<Coverage> canBeCounted = _ -> false;
+    private ExactZeros zeros = new ExactZeros(canBeCounted);
 
     Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
         this.part = part;
@@ -99,13 +104,13 @@ public final class Bilinear {
                     }
                 }));
         if (part != Part.WHOLE) {
-            LinearColumn[] zeros = new LinearColumn[leftCols];
-            Arrays.fill(zeros, LinearColumn.ZERO);
+            LinearColumn[] none = new LinearColumn[leftCols];
+            Arrays.fill(none, LinearColumn.ZERO);
             termsThatMeetOnlyZeros(left, right)
-                    .forEach(l -> blocks.add(block(cohort, l, left.terms().get(l), Term.CONSTANT, zeros)));
+                    .forEach(l -> blocks.add(block(cohort, l, left.terms().get(l), Term.CONSTANT, none)));
             termsThatMeetOnlyZeros(right, left)
                     .forEach(r -> blocks.add(
-                            block(cohort, Term.CONSTANT, zeros, r, right.terms().get(r))));
+                            block(cohort, Term.CONSTANT, none, r, right.terms().get(r))));
         }
     }
 
@@ -134,6 +139,36 @@ public final class Bilinear {
                 block.rightTerm,
                 disturbed.apply(block.right),
                 block.swapped));
+    }
+
+    /** Multiplies it by a constant, and returns it. */
+    public Bilinear times(double scale) {
+        if (scale != 1) {
+            blocks.replaceAll(block -> new Block(
+                    block.needs,
+                    block.leftTerm,
+                    Arrays.stream(block.left)
+                            .map(line -> line.scaled(BinaryOp.MULTIPLY, scale))
+                            .toArray(LinearColumn[]::new),
+                    block.rightTerm,
+                    block.right,
+                    block.swapped));
+        }
+        return this;
+    }
+
+    /** Lets a zero in such a table rest on a premise, {@link #premisesOfDisjointColumns}. Otherwise it is taken to have balanced. */
+    public void countSharedRowsOf(Predicate<Coverage> tables) {
+        canBeCounted = tables;
+    }
+
+    /** Whether the value last evaluated has {@link #premisesOfDisjointColumns}. */
+    public boolean restsOnDisjointColumns() {
+        return zeros.hasPremises();
+    }
+
+    public List<Bound> premisesOfDisjointColumns(Coverage need) {
+        return zeros.premisesOf(need.key());
     }
 
     /** The tables that it needs, one for each pair of terms. */
@@ -239,13 +274,6 @@ public final class Bilinear {
                                 cells, part, patched.contains(b) ? Optional.empty() : Optional.of(unpatched.next())));
     }
 
-    /** The whole product, with NaN in the cells that rest on a withheld one. */
-    Matrix cellsWithGaps(List<GramTable> tables) {
-        double[] cells = contract(tables, Map.of(), new double[leftCols], false);
-        // No premise is confirmed for these cells.
-        return believedAZero ? Matrix.filled(leftCols, rightCols, Double.NaN) : new Matrix(leftCols, rightCols, cells);
-    }
-
     /** @param squares receives what each sum of squares would be if its parts did not cancel */
     private double[] contract(
             List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares, boolean hasFallback) {
@@ -255,6 +283,7 @@ public final class Bilinear {
         double[] inexact = new double[cells.length];
         balances = new double[cells.length];
         believedAZero = false;
+        List<ExactZeros.Zero> found = new ArrayList<>();
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
@@ -271,11 +300,12 @@ public final class Bilinear {
                 continue;
             }
             GramTable table = unpatched.next();
+            boolean notesZeros = !rounding.isExact() || canBeCounted.test(block.needs);
             table.contract(
                     first,
                     block.second(),
                     part != Part.WHOLE,
-                    rounding.isExact() ? sink : notingZeros(block, table, sink));
+                    notesZeros ? notingZeros(block, table, sink, found) : sink);
             if (!rounding.isExact()) {
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
@@ -292,6 +322,12 @@ public final class Bilinear {
                 for (int col = 0; col < leftCols; col++) {
                     squares[col % cells.length] += table.squaresWithoutCancellation(first[col]);
                 }
+            }
+        }
+        zeros = new ExactZeros(canBeCounted);
+        for (ExactZeros.Zero zero : found) {
+            if (!zeros.takesForDisjoint(zero, cells[zero.cell()]) && !rounding.isExact()) {
+                balances[zero.cell()] += zero.size();
             }
         }
         double[] lefts = leftSizes.ofEachColumn();
@@ -326,12 +362,16 @@ public final class Bilinear {
     }
 
     /** Sites tell no size for a product that is exactly zero. Its terms may have balanced, so its columns' means stand in. */
-    private GramTable.CellSink notingZeros(Block block, GramTable table, GramTable.CellSink sink) {
+    private GramTable.CellSink notingZeros(
+            Block block, GramTable table, GramTable.CellSink sink, List<ExactZeros.Zero> found) {
         RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
         RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
         return (i, j, value, pivots, fractional) -> {
             double size = value == 0 ? firsts[i].added() * seconds[j].added() * table.rootOfWeight() : 0;
-            balances[cellOf(block, i, j)] += Double.isFinite(size) ? size : 0;
+            if (size > 0 && Double.isFinite(size)) {
+                found.add(new ExactZeros.Zero(
+                        block.needs, block.first()[i], block.second()[j], cellOf(block, i, j), size));
+            }
             sink.add(i, j, value, pivots, fractional);
         };
     }

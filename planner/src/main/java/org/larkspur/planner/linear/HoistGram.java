@@ -92,14 +92,16 @@ public final class HoistGram {
         Set<Bound> premises = Stream.concat(ofWeights, ofSum)
                 .flatMap(List::stream)
                 .filter(this::canBeBounded)
-                .map(HoistGram::notHuge)
+                .map(factor -> notHuge(factor, SafeRange.LARGEST))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         if (written instanceof Fragment.Sums(Cohort _, RowExpr summed)) {
             List<RowExpr> factors = roundedFactors(summed, traits);
             if (factors.stream().anyMatch(Factors::isExtremeConstant)) {
+                double largest = Factors.largestHarmless(factors).orElse(SafeRange.LARGEST);
                 factors.stream()
                         .filter(this::canBeBounded)
-                        .forEach(factor -> Collections.addAll(premises, notHuge(factor), notTiny(factor)));
+                        .forEach(factor ->
+                                Collections.addAll(premises, notHuge(factor, largest), notTiny(factor, 1 / largest)));
             }
         }
         return premises;
@@ -111,7 +113,7 @@ public final class HoistGram {
         return Stream.concat(Stream.of(table.left(), table.right()), Factors.of(table.weight()).stream())
                 .filter(factor -> canBeBounded(factor) && !traits.of(factor).logical())
                 .distinct()
-                .map(HoistGram::notTiny)
+                .map(factor -> notTiny(factor, SafeRange.SMALLEST))
                 .toList();
     }
 
@@ -119,18 +121,16 @@ public final class HoistGram {
         return factor.variesByRow() && groups.together(factor.datasets());
     }
 
-    private static Bound notHuge(RowExpr factor) {
-        return new Bound(factor.map(UnaryOp.ABS).zip(BinaryOp.GREATER, RowExpr.constant(SafeRange.LARGEST)), 0);
+    private static Bound notHuge(RowExpr factor, double largest) {
+        return new Bound(factor.map(UnaryOp.ABS).zip(BinaryOp.GREATER, RowExpr.constant(largest)), 0);
     }
 
-    /** The two comparisons differ only between zero and the safe range. Both are false of a missing cell. */
-    private static Bound notTiny(RowExpr factor) {
+    /** The two comparisons differ only between zero and the limit. Both are false of a missing cell. */
+    private static Bound notTiny(RowExpr factor, double smallest) {
         RowExpr size = factor.map(UnaryOp.ABS);
         return new Bound(
                 size.zip(BinaryOp.GREATER, RowExpr.constant(0))
-                        .zip(
-                                BinaryOp.SUBTRACT,
-                                size.zip(BinaryOp.GREATER_OR_EQUAL, RowExpr.constant(SafeRange.SMALLEST))),
+                        .zip(BinaryOp.SUBTRACT, size.zip(BinaryOp.GREATER_OR_EQUAL, RowExpr.constant(smallest))),
                 0);
     }
 

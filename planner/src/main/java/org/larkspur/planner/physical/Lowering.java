@@ -80,6 +80,9 @@ public final class Lowering {
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
                                 .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
+        if (pieces.isEmpty() && stages.contains(Stage.LOGICAL)) {
+            bilinear.ifPresent(found -> found.countSharedRowsOf(this::isLocal));
+        }
         Set<Bound> ofWeights = bilinear.map(found ->
                         pieces.isEmpty() ? hoistGram.premisesAcrossSites(fragment, found) : hoistGram.premises(found))
                 .orElse(Set.of());
@@ -140,7 +143,8 @@ public final class Lowering {
     }
 
     private Optional<Bilinear> acrossSites(Fragment fragment) {
-        return hoistGram.apply(SplitFactors.apply(fragment, groups));
+        SplitFactors split = SplitFactors.of(fragment, groups);
+        return hoistGram.apply(split.fragment()).map(found -> found.times(split.scale()));
     }
 
     private boolean allNeeds(Aggregate illegal, Predicate<Coverage> test) {

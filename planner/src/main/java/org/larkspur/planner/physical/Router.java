@@ -123,7 +123,9 @@ public final class Router {
         }
         List<Premise> premises = new ArrayList<>();
         for (Coverage need : aggregate.needs()) {
-            for (Bound bound : lowering.hoistGram.premisesOfZeros(need)) {
+            List<Bound> bounds = new ArrayList<>(lowering.hoistGram.premisesOfZeros(need));
+            bounds.addAll(aggregate.bilinear().orElseThrow().premisesOfDisjointColumns(need));
+            for (Bound bound : bounds) {
                 assume(Stage.LOGICAL, bound, need.key().cohort(), aggregate, premises);
             }
         }

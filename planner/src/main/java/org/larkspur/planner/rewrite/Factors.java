@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
@@ -13,6 +14,11 @@ import org.larkspur.algebra.rows.RowOp;
 /** An element-wise product as the list of its factors, so that their order and grouping in the script do not matter. */
 public final class Factors {
     private static final int MOST = 8;
+
+    /** The powers of two by which a sum over the rows may exceed its terms. */
+    private static final int ORDERS_OF_A_SUM = 40;
+
+    private static final int LEAST_ORDERS_OF_A_COLUMN = 32;
     private static final RowExpr TWO = RowExpr.constant(2);
 
     private Factors() {}
@@ -43,6 +49,28 @@ public final class Factors {
     /** Such a factor must stay where the script has it: in another place, other products would underflow or overflow. */
     public static boolean isExtremeConstant(RowExpr value) {
         return value.op() instanceof RowOp.Constant(Matrix row) && !SafeRange.containsAll(row);
+    }
+
+    /**
+     * If the factors that vary by row lie between this and its inverse, no order of the product leaves the range of doubles.
+     * Empty if the constants leave less room than ordinary columns need.
+     */
+    public static OptionalDouble largestHarmless(List<RowExpr> factors) {
+        int orders = -Double.MIN_EXPONENT - ORDERS_OF_A_SUM;
+        int varying = 0;
+        for (RowExpr factor : factors) {
+            if (factor.op() instanceof RowOp.Constant(Matrix row)) {
+                orders -= Math.abs(Math.getExponent(row.get(0, 0))) + 1;
+            } else if (factor.variesByRow()) {
+                varying++;
+            } else {
+                return OptionalDouble.empty();
+            }
+        }
+        int each = orders / Math.max(1, varying);
+        return each < LEAST_ORDERS_OF_A_COLUMN
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(Math.min(SafeRange.LARGEST, Math.scalb(1.0, each)));
     }
 
     private static List<RowExpr> split(RowExpr node) {

@@ -52,6 +52,7 @@ public final class Evaluator implements AutoCloseable {
     private final SharedAggregates aggregates;
     private final MomentService moments;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
+    private final Map<AttemptId, Integer> openSteps = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     /** @param spillFolder is emptied, since nothing in it outlives the process */
@@ -94,9 +95,11 @@ public final class Evaluator implements AutoCloseable {
                 .toList();
         Verdict[] verdicts = new Verdict[inspections.size()];
         PlanQueue plans = new PlanQueue(planBytes, () -> request.cancelled() || closed);
-        return start(request, work.fragments(), inspections, verdicts, plans)
-                .thenCompose(_ -> checkRanges(request, work, verdicts, planBytes))
+        CompletableFuture<Void> begun = start(request, work.fragments(), inspections, verdicts, plans);
+        openSteps.merge(attempt, 1, Integer::sum);
+        return begun.thenCompose(_ -> checkRanges(request, work, verdicts, planBytes))
                 .handle((_, failure) -> {
+                    openSteps.computeIfPresent(attempt, (_, steps) -> steps == 1 ? null : steps - 1);
                     Set<KeptName> cleared = new HashSet<>();
                     for (int i = 0; i < verdicts.length; i++) {
                         // What is cleared but was not checked would pass for confirmed.
@@ -208,6 +211,11 @@ public final class Evaluator implements AutoCloseable {
                 ? moments.evaluate(request, product)
                 : moments.evaluate(request, (Fragment.Moments) fragment);
         return verdict.exceptionally(Declined::verdictOf);
+    }
+
+    /** Whether a step of the attempt is in the scan, or waits for its turn there. */
+    public boolean isEvaluating(AttemptId attempt) {
+        return openSteps.containsKey(attempt);
     }
 
     /** Cancels the attempt's steps and frees its kept values. A later step of the attempt starts afresh. */

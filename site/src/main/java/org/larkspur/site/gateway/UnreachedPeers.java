@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.larkspur.protocol.link.AwakeClock;
+import org.larkspur.protocol.masked.KeepAlives;
 
 /** For how long this site has failed to reach each peer, whichever coordinator asked it to. A new leader counts on from there. */
 final class UnreachedPeers {
@@ -31,7 +32,7 @@ final class UnreachedPeers {
         long now = clock.nanos();
         outages.values().removeIf(outage -> clock.hasPassed(LAPSES, outage.lastFailure()));
         long since = lost.silence()
-                .map(silence -> now - silence.toNanos())
+                .map(silence -> now - KeepAlives.outageWithin(silence).toNanos())
                 .orElseGet(() -> outages.containsKey(peer)
                         ? outages.get(peer).since()
                         : Math.max(begun, now - TO_CONNECT.toNanos()));
