@@ -127,12 +127,21 @@ final class Exchange {
                         .keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
             throw Declined.because(Refusal.KEYS_INTERLEAVE);
         }
-        if (!here.served().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules)) {
+        if (!admitsRangeFrom(first)) {
             throw Declined.because(Refusal.NARROW_FILTER);
         }
         peer.tell(Release.OWN_OPT_IN, optIn().build());
         peer.keepAlive();
         return multiply(peer, call.optIn(), gate);
+    }
+
+    /** The caller sees only a link that breaks, so the site's own log must name the fault. */
+    private boolean admitsRangeFrom(long first) throws IOException {
+        try {
+            return here.served().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules);
+        } catch (IOException e) {
+            throw new IOException("the record of served ranges under mark_dir cannot be read or written: " + e, e);
+        }
     }
 
     private AdditiveShare multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)

@@ -1,6 +1,8 @@
 package org.larkspur.masked;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,9 +16,9 @@ import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
 
 /**
- * The ends of the ranges of rows that this site has served as a host. There is a file for each version and set of keys,
- * since a fragment may read any dataset with the same keys. The files lie off the state disk, because a store that is
- * rebuilt holds the same rows again.
+ * The ends of the ranges of rows that this site has served as a host. They bind every dataset with the same keys, since a
+ * fragment may read any, and in every version, since a new one may hold the same rows. The files lie off the state disk,
+ * because a store that is rebuilt holds the same rows again.
  */
 final class ServedRanges {
     private final Path folder;
@@ -32,16 +34,20 @@ final class ServedRanges {
      */
     synchronized boolean admit(DataVersion version, Holding holding, long first, long rows, Rules rules)
             throws IOException {
-        Path file = folder.resolve("%s-%016x%016x.json"
-                .formatted(version.name(), holding.keys().high(), holding.keys().low()));
+        String suffix = "-%016x%016x.json"
+                .formatted(holding.keys().high(), holding.keys().low());
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L, holding.rows()));
-        if (!Files.notExists(file)) {
-            ends.addAll(List.of(JsonFile.read(file, Long[].class)));
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + suffix)) {
+            for (Path file : files) {
+                ends.addAll(List.of(JsonFile.read(file, Long[].class)));
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
         }
         if (!JointGate.admitsRange(rules, ends, first, rows)) {
             return false;
         } else if (ends.addAll(List.of(first, first + rows))) {
-            JsonFile.write(file, ends);
+            JsonFile.write(folder.resolve(version.name() + suffix), ends);
         }
         return true;
     }

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -168,6 +169,21 @@ class ExchangeTest {
         assertThat(narrow.partners).failsWithin(Duration.ofMinutes(1));
         assertThat(refusalOf(narrow.partners)).isEqualTo(Refusal.NARROW_FILTER);
         assertNothingMasked();
+    }
+
+    @Test
+    void aRangeThatCannotBeRecordedIsNotServedUntilItCan() throws Exception {
+        start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
+        Path records = root.resolve("partner/marks/served-ranges");
+        Files.delete(records);
+        Try failed = begin(FIRST_ROW, seed(1), seed(2));
+
+        assertThat(refusalOf(failed.partners)).isEqualTo(Refusal.PEER_LOST);
+        assertThat(refusalOf(failed.lenders)).isEqualTo(Refusal.PEER_LOST);
+        assertNothingMasked();
+
+        Files.createDirectory(records);
+        assertThat(begin(FIRST_ROW, seed(1), seed(2)).lenders).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test

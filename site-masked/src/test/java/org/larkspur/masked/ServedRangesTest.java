@@ -66,7 +66,19 @@ class ServedRangesTest {
         assertThat(admits(399, 1000)).isFalse();
         assertThat(admits(400, 1000)).isTrue();
         assertThat(admits(0, 400)).isTrue();
-        assertThat(cuts.admit(new DataVersion("v2"), BUREAU, 420, 580, RULES)).isTrue();
+    }
+
+    /** A new schema, or another dataset, makes a new version of the same rows. */
+    @Test
+    void aCutBindsLaterVersionsWithTheSameKeys() throws IOException {
+        DataVersion later = new DataVersion("v2");
+        assertThat(admits(0, 400)).isTrue();
+
+        assertThat(cuts.admit(later, BUREAU, 420, 580, RULES)).isFalse();
+        assertThat(cuts.admit(later, BUREAU, 400, 300, RULES)).isTrue();
+        assertThat(admits(0, 701)).isFalse();
+        assertThat(cuts.admit(later, flags(new KeyDigest(1, 2)), 420, 580, RULES))
+                .isTrue();
     }
 
     /** A fragment over one dataset may read the columns of any other with the same keys. */
