@@ -68,7 +68,7 @@ class PeerOutageTest {
             secondsUntilGivenUp();
 
             assertThat(outage.wasGivenUpSince(
-                            latestBreak + Duration.ofSeconds(120).toNanos()))
+                            latestBreak + Duration.ofMinutes(2).toNanos()))
                     .isTrue();
             assertThat(Duration.ofNanos(now - heard)).isLessThan(Duration.ofSeconds(130));
         }
