@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from larkspur import LogisticRegression, Ridge, errors
 from numpy.testing import assert_allclose, assert_array_equal
-from sklearn import metrics
+from sklearn import linear_model, metrics
 
 from ...harness.cluster import running_cluster
 from ..expect import completes, matches
@@ -45,6 +45,13 @@ def test_a_logit_on_the_bureaus_raw_columns_is_fitted_and_validated(joined, fram
     found, auc = model.validate("bureau", BAD), metrics.roc_auc_score(bad, fit.fittedvalues)
     assert found.auc_bounds[0] <= auc <= found.auc_bounds[1] and found.auc == pytest.approx(auc, abs=0.005)
     assert found.log_loss == pytest.approx(metrics.log_loss(bad, fit.fittedvalues), rel=1e-9)
+
+
+def test_a_logit_may_be_weighted_by_the_bureaus_column(joined, frame):
+    model = LogisticRegression(penalty=None, client=joined).fit("bureau", BAD, ["Seniority"], sample_weight="Age")
+    fit = linear_model.LogisticRegression(C=np.inf, solver="newton-cholesky", tol=1e-14)
+    fit.fit(frame[["Seniority"]], frame.Status == "bad", sample_weight=frame.Age)
+    assert_allclose(model.coef_, fit.coef_, rtol=1e-9)
 
 
 @pytest.mark.parametrize("column", ["Income", "Job"])

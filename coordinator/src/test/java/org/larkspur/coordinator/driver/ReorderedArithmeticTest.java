@@ -312,6 +312,30 @@ class ReorderedArithmeticTest {
         assertRightOrRefused(withPartner() + "B = t(read('a')) %*% (read('b') + z)");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = t(Z) %*% (z * x)",
+                "B = t(X) %*% (z * x)",
+                "B = matrix(0, 2, 1); for (i in 1:5) B = B + t(Z) %*% (z * (sigmoid(x) - sigmoid(Z %*% B))) / 9000"
+            })
+    void aWeightMayStandBesideTheOtherSitesLabel(String script) throws InterruptedException {
+        scripts.assertRight(withPartner() + "Z = cbind(z, z ^ 2); " + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(cbind(z, z) / 1e150) %*% (exp(z + 450) * exp(x + 270))",
+                "t(cbind(z, z) * 1e150) %*% (exp(z - 450) * exp(x - 290))",
+                "t(cbind(z, z ^ 2)) %*% ((z + 1.6e12) * (read('signs') + x / 1e9))",
+                "t(cbind(z, z ^ 2) - 1.5) %*% ((z - mean(z)) * opened)",
+                "t(cbind(z, 0 * z)) %*% (z * gaps)"
+            })
+    void suchAWeightIsNotMovedWhereTheOrderMatters(String value) throws InterruptedException {
+        assertRightOrRefused(withPartner() + "B = " + value);
+    }
+
     private String withAmounts() {
         consortium
                 .atLenders("levels", table(3, (row, col) -> row % 3 == col ? 1 : 0))

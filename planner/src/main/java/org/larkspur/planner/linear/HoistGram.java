@@ -94,6 +94,11 @@ public final class HoistGram {
                 .filter(this::canBeBounded)
                 .map(factor -> notHuge(factor, SafeRange.LARGEST))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
+        // The script multiplies these two first, and the sites never do.
+        columnsOfTwoSites(written).stream()
+                .filter(factor -> !traits.of(factor).logical())
+                .forEach(factor -> Collections.addAll(
+                        premises, notHuge(factor, SafeRange.LARGEST), notTiny(factor, SafeRange.SMALLEST)));
         if (written instanceof Fragment.Sums(Cohort _, RowExpr summed)) {
             List<RowExpr> factors = roundedFactors(summed, traits);
             if (factors.stream().anyMatch(Factors::isExtremeConstant)) {
@@ -105,6 +110,18 @@ public final class HoistGram {
             }
         }
         return premises;
+    }
+
+    /** The two factors of a product's right side, if that is one site's fixed column times another's. Otherwise none. */
+    public List<RowExpr> columnsOfTwoSites(Fragment fragment) {
+        if (!(fragment instanceof Fragment.Cross(Cohort _, RowExpr _, RowExpr right))
+                || right.cols() > 1
+                || groups.together(right.datasets())
+                || traits.of(right).fitted()) {
+            return List.of();
+        }
+        List<RowExpr> factors = Factors.of(right);
+        return factors.size() == 2 && factors.stream().allMatch(this::canBeBounded) ? factors : List.of();
     }
 
     /** If no factor of a table's terms is tiny, none of the terms has vanished, and its zeros are true. */

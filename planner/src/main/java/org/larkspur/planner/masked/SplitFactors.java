@@ -3,7 +3,10 @@ package org.larkspur.planner.masked;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
@@ -18,6 +21,22 @@ import org.larkspur.planner.rewrite.SiteGroups;
  * @param scale multiplies the fragment's value. It holds the extreme constants, which would not fit a mask's fixed point
  */
 public record SplitFactors(Fragment fragment, double scale) {
+    /**
+     * Writes {@code t(Z) %*% (w * y)}, where {@code w} lies with {@code Z} and {@code y} does not, as {@code t(Z * w) %*% y}.
+     *
+     * @param factors those of the fragment's right side
+     */
+    public static Optional<Fragment> weightMoved(Fragment fragment, List<RowExpr> factors, SiteGroups groups) {
+        if (!(fragment instanceof Fragment.Cross(Cohort cohort, RowExpr left, RowExpr _)) || factors.size() != 2) {
+            return Optional.empty();
+        }
+        return IntStream.range(0, 2)
+                .<Fragment>mapToObj(weight -> new Fragment.Cross(
+                        cohort, left.zip(BinaryOp.MULTIPLY, factors.get(weight)), factors.get(1 - weight)))
+                .filter(moved -> groups.together(moved.operands().getFirst().datasets()))
+                .findFirst();
+    }
+
     /** Anything else is returned as it is. */
     public static SplitFactors of(Fragment fragment, SiteGroups groups) {
         if (!(fragment instanceof Fragment.Sums(Cohort cohort, RowExpr input)) || input.cols() > 1) {

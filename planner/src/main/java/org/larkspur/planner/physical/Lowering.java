@@ -143,7 +143,10 @@ public final class Lowering {
     }
 
     private Optional<Bilinear> acrossSites(Fragment fragment) {
-        SplitFactors split = SplitFactors.of(fragment, groups);
+        SplitFactors split = SplitFactors.of(
+                SplitFactors.weightMoved(fragment, hoistGram.columnsOfTwoSites(fragment), groups)
+                        .orElse(fragment),
+                groups);
         return hoistGram.apply(split.fragment()).map(found -> found.times(split.scale()));
     }
 
