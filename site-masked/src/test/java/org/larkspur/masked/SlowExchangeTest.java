@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -152,7 +153,7 @@ class SlowExchangeTest {
 
         scanAtTheLenderForTwelveMinutes(shares);
 
-        assertThat(shares.partners).failsWithin(Duration.ofMinutes(1));
+        assertThat(shares.partners).failsWithin(Duration.ofMinutes(1)).withThrowableOfType(ExecutionException.class);
     }
 
     private void scanAtTheLenderForTwelveMinutes(Shares shares) throws Exception {
