@@ -465,5 +465,14 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1153](1153-a-passed-check-of-ranges-in-the-log.md) | A passed check of ranges in the log |
 | [1154](1154-a-site-certified-for-a-host.md) | A site that is certified for a host |
 | [1155](1155-leads-on-the-site-and-its-operation.md) | Leads on the site, its security and its operation |
+| [1170](1170-an-outage-is-dated-from-the-missing-keep-alive.md) | An outage is dated from the missing keep-alive |
+| [1171](1171-a-stuck-site-that-scans-for-others.md) | A stuck site that scans for others |
+| [1172](1172-columns-that-share-no-row.md) | Columns that share no row |
+| [1173](1173-extreme-constants-as-coefficients.md) | Extreme constants across sites become coefficients |
+| [1174](1174-one-site-could-crowd-a-partner.md) | One site could keep the others from a partner |
+| [1175](1175-served-ranges-outlive-a-version.md) | Served ranges outlive a version |
+| [1176](1176-why-close-calls-stay-unpriced.md) | Why the copies after a close call stay unpriced |
+| [1177](1177-leads-across-sites.md) | The leads across sites that nobody had run |
+| [1178](1178-a-partners-weight-beside-the-label.md) | A partner's weight beside the lenders' label |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
 | [1201](1201-a-refusal-that-no-repeat-was-given.md) | A refusal that no repeat was given (P3, H19) |
