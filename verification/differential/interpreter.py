@@ -12,6 +12,7 @@ _CONSTANTS = {"TRUE": 1.0, "FALSE": 0.0, "NaN": np.nan, "Inf": np.inf, "pi": np.
 _MOST_ITERATIONS = 5000
 # What NumPy raises for operands of the wrong kind or shape. The shrinker writes many such scripts.
 _MISUSE = (ValueError, TypeError, IndexError, KeyError, AttributeError, OverflowError, ZeroDivisionError)
+_MISUSE += (np.linalg.LinAlgError,)  # which is no ValueError before NumPy 1.25
 
 
 class Interpreter:

@@ -69,7 +69,7 @@ public enum BinaryOp {
 
     /** Whether an operand of zero can give an infinity, with that zero's sign. */
     public boolean hasPole() {
-        return this == DIVIDE || this == POWER;
+        return this == DIVIDE || this == INTEGER_DIVIDE || this == POWER;
     }
 
     public boolean equates() {

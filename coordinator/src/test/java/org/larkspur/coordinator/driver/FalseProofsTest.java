@@ -87,6 +87,41 @@ class FalseProofsTest {
         assertRefused(script);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 2 + atan(1 / ceil(tan(min(d, 0))))",
+                "B = 2 + atan(1 / (d %/% 1e308 %/% Inf))",
+                "B = 2 + atan(1 %/% (0 * d))",
+                "B = mean(2 + atan(p %/% (0 * (p * d))))",
+                "B = 1 + (1 / -min(d, 0) > 1e13)"
+            })
+    void anyStepMayLoseTheSignOfAZero(String script) {
+        assertRefused(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 1 + is.nan(NaN ^ d)",
+                "B = mean(p + is.nan((p * NaN) ^ d))",
+                "B = 1 + is.nan(t(v) %*% matrix('Inf 1', 2, 1))",
+                "B = mean(p + is.nan(cbind(p * d, g) %*% matrix('Inf 1', 2, 1)))"
+            })
+    void anInfinityOrNaNIsNotSureBesideARoundedValue(String script) {
+        assertRefused(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[L, V] = eigen(diag(rbind(v, as.matrix(0)))); B = 2 + V[, 1]",
+                "[L, V] = eigen(diag(rbind(as.matrix(d), as.matrix(0), as.matrix(d)))); B = 2 + V[, 1]"
+            })
+    void aMatrixThatIsOnlyRoundingHasNoVectors(String script) {
+        assertRefused(script);
+    }
+
     private void assertRefused(String script) {
         scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
     }

@@ -20,7 +20,7 @@ public final class CellRanges {
             Range x = input.full().get(cell);
             double value = result.values()[cell];
             Range full = x.isOpen() ? CellRules.of(function, x) : Range.of(value);
-            if (function.isTranscendental() && (full.isOpen() || !isShort(value))) {
+            if (function.isTranscendental() && (full.isOpen() || !isTrivial(x.low(), value))) {
                 full = ofLibrary(function, x, full);
             }
             if (full.isOpen()) {
@@ -90,7 +90,9 @@ public final class CellRanges {
                         : same && function == BinaryOp.MULTIPLY
                                 ? CellRules.of(BinaryOp.POWER, x, Range.of(2))
                                 : CellRules.of(function, x, y);
-                if (function == BinaryOp.POWER && powerRounds(x, y, value) && (full.isOpen() || !isShort(value))) {
+                if (function == BinaryOp.POWER
+                        && powerRounds(x, y, value)
+                        && (open ? !x.equals(Range.of(1)) : !isShort(value))) {
                     full = full.widened(LIBRARY);
                 }
                 if (full.isOpen()) {
@@ -199,7 +201,12 @@ public final class CellRanges {
         return ranges.build();
     }
 
-    /** A result of at most 21 significant bits, such as exp(0), is the same in every library. */
+    /** Such as sigmoid(0), log(1) and tanh(40). A library that gives 0.5 for a sine has rounded, and another need not. */
+    private static boolean isTrivial(double argument, double value) {
+        return isShort(value) && (argument == 0 || value % 1 == 0 || !Double.isFinite(value));
+    }
+
+    /** A result of at most 21 significant bits, such as 2 ^ (-3), is the same in every library. */
     private static boolean isShort(double value) {
         return ((int) Double.doubleToRawLongBits(value) == 0 || Double.isNaN(value))
                 && !(value != 0 && Math.abs(value) < Double.MIN_NORMAL);

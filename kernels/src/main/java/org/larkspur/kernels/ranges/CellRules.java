@@ -92,18 +92,27 @@ final class CellRules {
     }
 
     private static Range quotient(Range x, Range y) {
-        boolean overPole = y.low() < 0 && y.high() >= 0 && !x.isNaN();
+        boolean overPole = y.holds(0) && isNegative(y.low()) && !x.isNaN();
         boolean zeroByZero = !x.isSurelyTrue() && !y.isSurelyTrue() && (x.isOpen() || y.isOpen());
         return overPole || zeroByZero ? Range.ANYTHING : corners(BinaryOp.DIVIDE, x, y);
+    }
+
+    /** At a pole, -0 counts as negative. */
+    private static boolean isNegative(double end) {
+        return Double.compare(end, 0) < 0;
     }
 
     private static Range power(Range base, Range exponent) {
         if (!exponent.isPossiblyTrue()) {
             return Range.of(1);
         }
-        boolean overPole = base.holds(0) && base.low() < 0 && exponent.low() < 0;
+        boolean overPole = !base.isSurelyTrue() && isNegative(base.low()) && exponent.low() < 0;
         boolean sometimesWhole = base.low() < 0 && exponent.isOpen() && Math.floor(exponent.high()) >= exponent.low();
-        if (overPole || sometimesWhole) {
+        // NaN to the power of zero is one, one to an infinite power is NaN, and minus infinity has roots.
+        boolean sometimesNaN = (base.isNaN() && exponent.holds(0))
+                || (Double.isInfinite(exponent.size()) && (base.holds(1) || base.holds(-1)))
+                || base.holds(Double.NEGATIVE_INFINITY);
+        if (overPole || sometimesWhole || sometimesNaN) {
             return Range.ANYTHING;
         }
         Range ends = corners(BinaryOp.POWER, base, exponent);

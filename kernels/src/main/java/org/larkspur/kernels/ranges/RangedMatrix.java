@@ -110,6 +110,12 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
         return full.arePoints();
     }
 
+    /** Whether no engine has an infinity or NaN in any cell. */
+    public boolean isFinite() {
+        return IntStream.range(0, size())
+                .allMatch(cell -> Double.isFinite(full.get(cell).size()));
+    }
+
     /** Whether it is nothing but rounding: it is not exact, and every cell that is not may be zero. */
     public boolean isNoise() {
         return !isExact()

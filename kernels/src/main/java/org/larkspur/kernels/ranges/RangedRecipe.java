@@ -220,7 +220,7 @@ public final class RangedRecipe {
         RangedMatrix[] inputs =
                 step.inputs().stream().map(input -> values[input]).toArray(RangedMatrix[]::new);
         values[at] = apply(node, inputs, broadcasts[at], rows);
-        if (check.scope() == RangeCheck.Scope.FULL && meetsPole(at, values[at].value())) {
+        if (check.scope() == RangeCheck.Scope.FULL && (meetsPole(at, values[at].value()) || isLongProduct(node))) {
             values[at] = RangedMatrix.anything(values[at].value());
         }
         if (sampled != null && !values[at].isExact()) {
@@ -237,8 +237,14 @@ public final class RangedRecipe {
     private boolean meetsPole(int at, Matrix result) {
         return nodes.get(at).op() instanceof RowOp.Binary(BinaryOp function)
                 && function.hasPole()
-                && rounded[check.steps().get(at).inputs().get(function == BinaryOp.DIVIDE ? 1 : 0)]
+                && rounded[check.steps().get(at).inputs().get(function == BinaryOp.POWER ? 0 : 1)]
                 && Arrays.stream(result.values()).anyMatch(Double::isInfinite);
+    }
+
+    /** Its partial products may overflow or underflow in one order only. */
+    private static boolean isLongProduct(RowExpr node) {
+        return node.op().equals(new RowOp.Fold(RowFold.PRODUCT))
+                && node.input(0).cols() > 2;
     }
 
     /** Narrows a step's ranges by its samples, which are null where a value is exact. One that is its own input stays so. */

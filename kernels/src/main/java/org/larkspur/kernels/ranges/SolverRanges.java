@@ -132,7 +132,13 @@ public final class SolverRanges {
                 return moved == 0 ? 0 : Math.min(moved / gap, 2);
             });
         };
-        return bounded(vectors, bound, input);
+        // A perturbed run moves a matrix by a share of its largest cell, which is too little if all of them are only
+        // rounding.
+        return input.isNoise()
+                        && IntStream.range(0, input.size())
+                                .allMatch(cell -> !input.full().get(cell).isSurelyTrue())
+                ? RangedMatrix.anything(vectors)
+                : bounded(vectors, bound, input);
     }
 
     private static RangedMatrix bounded(Matrix result, Bound bound, RangedMatrix... inputs) {

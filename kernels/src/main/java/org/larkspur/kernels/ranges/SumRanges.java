@@ -2,6 +2,7 @@ package org.larkspur.kernels.ranges;
 
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -40,6 +41,27 @@ public final class SumRanges {
         return ranges.build();
     }
 
+    /** Whether adding a term to itself reaches this sum without rounding, in any order. */
+    public static boolean repeatsExactly(double term, double sum) {
+        return sum == 0 || !Double.isFinite(sum) || Math.abs(sum) < 0x1p53 * finestBitOf(term);
+    }
+
+    /** Of sums of equal terms, given as their products with the count. */
+    public static RangedMatrix ofRepeated(RangedMatrix terms, RangedMatrix products, Matrix result) {
+        RangedMatrix.Builder ranges = new RangedMatrix.Builder(result);
+        for (int cell = 0; cell < products.size(); cell++) {
+            Range product = products.full().get(cell);
+            boolean exact = !product.isOpen() && repeatsExactly(terms.value().values()[cell], product.low());
+            ranges.full(cell, exact ? product : product.widened(MOST_PLACES * PLACE));
+            ranges.kink(cell, products.kink().get(cell));
+        }
+        return ranges.build();
+    }
+
+    private static double finestBitOf(double term) {
+        return Math.ulp(term) * Long.lowestOneBit(Double.doubleToRawLongBits(term) | (1L << 52));
+    }
+
     private static void sum(RangedMatrix input, int from, int to, double value, RangedMatrix.Builder ranges, int at) {
         Terms terms = new Terms();
         double full = 0;
@@ -52,14 +74,10 @@ public final class SumRanges {
         boolean anyOrder = full == 0 && (terms.count <= 2 || terms.size < 0x1p53 * terms.finestBit);
         full += anyOrder || terms.count < 2 ? 0 : rounding(terms.count, terms.size);
         if (!terms.surelyNaN) {
-            set(
-                    ranges,
-                    at,
-                    value,
-                    full,
-                    kink,
-                    terms.unbounded || (terms.isMixed() && terms.count > 2 && Double.isInfinite(terms.size)),
-                    !terms.negative);
+            boolean overflows = Double.isInfinite(terms.size + full)
+                    && ((terms.isMixed() && terms.count > 2)
+                            || isOpenTermByTerm(to - from, term -> input.full().get(from + term)));
+            set(ranges, at, value, full, kink, terms.unbounded || overflows, !terms.negative);
         }
     }
 
@@ -158,24 +176,49 @@ public final class SumRanges {
                     full[cell] == 0 && (count <= 1 || exactPair || sizes[cell] < 0x1p53 * x.finestBit * y.finestBit);
             boolean neverNegative = (!x.negative && !y.negative) || (row == col && areSame(left, columns, row));
             double radius = full[cell] + (anyOrder ? 0 : rounding(count, sizes[cell]));
+            // The spread of terms that underflow does so too.
+            boolean underflows =
+                    x.finestBit * y.finestBit < Double.MIN_NORMAL || (radius > 0 && radius < Double.MIN_NORMAL);
+            radius += (x.open || y.open) && underflows ? 2 * count * Double.MIN_VALUE : 0;
             // Where terms of both signs overflow, their order decides the result.
-            boolean clash = Double.isInfinite(sizes[cell])
+            boolean clash = Double.isInfinite(sizes[cell] + full[cell])
                     && count > 1
                     && !neverNegative
                     && (x.isMixed() || y.isMixed())
                     && (full[cell] != 0 || isHugeBothWays(left.value(), row, right.value(), col));
             if (!x.surelyNaN && !y.surelyNaN) {
+                int inner = left.cols();
+                boolean lost = (x.open || y.open)
+                        && !Double.isFinite(result.values()[cell] + sizes[cell] + full[cell])
+                        && isOpenTermByTerm(
+                                inner,
+                                at -> CellRules.of(
+                                        BinaryOp.MULTIPLY,
+                                        left.full().get(row * inner + at),
+                                        columns.full().get(col * inner + at)));
                 set(
                         ranges,
                         cell,
                         result.values()[cell],
                         radius,
                         kink[cell],
-                        x.unbounded || y.unbounded || clash,
+                        x.unbounded || y.unbounded || clash || lost,
                         neverNegative);
             }
         }
         return ranges.build();
+    }
+
+    /**
+     * For a sum near or beyond the largest double, where a radius says nothing: whether the terms' own ranges leave it open.
+     * Zero may meet an infinity in one engine only, or a term may overflow there.
+     */
+    private static boolean isOpenTermByTerm(int terms, IntFunction<Range> term) {
+        Range sum = Range.of(0);
+        for (int at = 0; at < terms; at++) {
+            sum = CellRules.of(BinaryOp.ADD, sum, term.apply(at));
+        }
+        return sum.isUnbounded();
     }
 
     private static boolean isHugeBothWays(Matrix left, int row, Matrix right, int col) {
@@ -243,7 +286,9 @@ public final class SumRanges {
             ranges.both(cell, Range.ANYTHING);
         } else if (Double.isFinite(value)) {
             double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
-            ranges.full(cell, new Range(Math.max(least, value - full), value + full));
+            // The radius has itself been rounded.
+            double reach = full * (1 + MOST_PLACES * PLACE);
+            ranges.full(cell, new Range(Math.max(least, value - reach), value + reach));
             ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
         }
     }
@@ -259,6 +304,7 @@ public final class SumRanges {
 
         boolean negative;
         boolean positive;
+        boolean open;
         boolean unbounded;
         boolean surelyNaN;
 
@@ -271,12 +317,13 @@ public final class SumRanges {
             Range range = matrix.full().get(cell);
             negative |= range.low() < 0;
             positive |= range.high() > 0;
+            open |= range.isOpen();
             unbounded |= range.isUnbounded();
             surelyNaN |= range.isNaN();
             count += range.isPossiblyTrue() ? 1 : 0;
             if (term != 0 && Double.isFinite(term)) {
                 size += Math.abs(term);
-                double bit = Math.ulp(term) * Long.lowestOneBit(Double.doubleToRawLongBits(term) | (1L << 52));
+                double bit = finestBitOf(term);
                 onlyScales &= bit == Math.abs(term);
                 finestBit = bit < finestBit ? bit : finestBit;
             }

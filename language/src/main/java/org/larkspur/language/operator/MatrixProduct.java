@@ -91,7 +91,8 @@ public final class MatrixProduct {
         }
         if (left instanceof Filled x && right instanceof Filled y && Shapes.haveOneHeight(graph, x, y)) {
             Central once = central(graph, Shapes.transpose(graph, x.row()), y.row());
-            return Shapes.unlessEmpty(graph, x, Elementwise.central(graph, BinaryOp.MULTIPLY, once, x.height()), 0);
+            Central products = Elementwise.central(graph, BinaryOp.MULTIPLY, once, x.height());
+            return Shapes.unlessEmpty(graph, x, Reductions.repeated(graph, once, products), 0);
         }
         return central(graph, Shapes.central(graph, left, NAME), Shapes.central(graph, right, NAME));
     }

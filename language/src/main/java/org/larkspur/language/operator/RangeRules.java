@@ -64,24 +64,28 @@ public final class RangeRules {
         return rule.beside(operator, recipe);
     }
 
+    private static Supplier<Matrix> bounded(Object operator, Supplier<Matrix> recipe, RangeRule.Bounding rule) {
+        return rule.beside(operator, recipe);
+    }
+
     static Supplier<Matrix> unary(UnaryOp function, Supplier<Matrix> recipe) {
-        return ruled(function, recipe, step -> CellRanges.unary(function, step.input(0), step.result()));
+        return bounded(function, recipe, step -> CellRanges.unary(function, step.input(0), step.result()));
     }
 
     static Supplier<Matrix> binary(BinaryOp function, Supplier<Matrix> recipe) {
-        return ruled(
+        return bounded(
                 function, recipe, step -> CellRanges.binary(function, step.input(0), step.input(1), step.result()));
     }
 
     static Supplier<Matrix> choice(Supplier<Matrix> recipe) {
-        return ruled(
+        return bounded(
                 "ifelse",
                 recipe,
                 step -> CellRanges.choice(step.input(0), step.input(1), step.input(2), step.result()));
     }
 
     static Supplier<Matrix> product(Supplier<Matrix> recipe) {
-        return ruled(
+        return bounded(
                 "%*%",
                 recipe,
                 step -> ShortSums.inProduct(
@@ -91,7 +95,7 @@ public final class RangeRules {
     }
 
     static Supplier<Matrix> fold(RowFold function, Axis axis, Supplier<Matrix> recipe) {
-        return ruled(List.of(function, axis), recipe, step -> {
+        RangeRule.Bounding rule = step -> {
             if (step.input(0).size() == 1
                     && step.input(0).value().equals(step.result())
                     && function != RowFold.INDEX_OF_MIN
@@ -104,7 +108,14 @@ public final class RangeRules {
                 case ALL -> step.input(0).rearranged(cells -> Matrix.row(cells.values()));
             };
             return SumRanges.ofRows(function, rows, step.result());
-        });
+        };
+        // Partial products may overflow or underflow in one order only.
+        return ruled(List.of(function, axis), recipe, function == RowFold.PRODUCT ? rule::of : rule);
+    }
+
+    /** Of the products of terms with their count, and the terms. */
+    static Supplier<Matrix> repeated(Supplier<Matrix> recipe) {
+        return bounded("repeated", recipe, step -> SumRanges.ofRepeated(step.input(1), step.input(0), step.result()));
     }
 
     /** Two cells of one matrix are two values, even if they are equal here. */
@@ -140,7 +151,7 @@ public final class RangeRules {
 
     /** A cast to a truth value, or else one to a whole number. */
     public static Supplier<Matrix> cast(boolean toTruth, Supplier<Matrix> recipe) {
-        return ruled("cast", recipe, step -> {
+        return bounded("cast", recipe, step -> {
             if (toTruth) {
                 return CellRanges.binary(
                         BinaryOp.NOT_EQUAL, step.input(0), RangedMatrix.exact(Matrix.scalar(0)), step.result());

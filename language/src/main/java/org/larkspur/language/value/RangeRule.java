@@ -35,6 +35,12 @@ public interface RangeRule {
     /** The rule of a solver, which is exact for inputs a few places away. So its cells' errors are related. */
     interface OfSolver extends RangeRule {}
 
+    /**
+     * A rule that holds every result of finite operands, in any engine. The others are estimates, or take one order of operations
+     * for granted, and are good only for refusing.
+     */
+    interface Bounding extends RangeRule {}
+
     /** One operator, once its result is known. */
     interface Step {
         Matrix result();

@@ -36,7 +36,7 @@ public final class RangeTracker {
     private long loops;
     private long turn;
     private long seeds;
-    private final SignedZeros zeros = new SignedZeros();
+    private final ProvableSteps provable = new ProvableSteps();
 
     /** What is kept with a node. */
     static final class Track {
@@ -119,7 +119,7 @@ public final class RangeTracker {
     void computed(Lazy<?> node) {
         Track track = inherited(node);
         RangedMatrix[] inputs = inputsOf(node);
-        if (observer.proves() && zeros.mayBeToldApartBy(node, inputs)) {
+        if (observer.proves() && !provable.allow(node)) {
             throw undecided("the sign of a zero");
         }
         if (node.kind == Lazy.Kind.DESCRIBED) {
@@ -156,6 +156,9 @@ public final class RangeTracker {
                 .filter(_ -> ruled == null)
                 .findFirst()
                 .orElseGet(() -> (ruled == null ? RangeRule.MOVES : ruled.rule()).of(new Rerun(node, inputs, result)));
+        if (observer.proves() && ruled != null && !provable.allow(ruled, inputs, ranges)) {
+            throw undecided("a step that no proof covers");
+        }
         if (track.restsOnLoop && ruled != null && onlyShrinksWithItsOperands(ruled.operator(), inputs)) {
             ranges = ranges.withoutBoundedKinks();
         }

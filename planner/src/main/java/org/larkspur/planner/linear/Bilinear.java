@@ -153,7 +153,11 @@ public final class Bilinear {
             double[] sum = {0};
             tables.get(b)
                     .contract(
-                            block.first(), block.second(), part != Part.WHOLE, (_, _, value, _, _) -> sum[0] += value);
+                            block.first(),
+                            block.second(),
+                            part != Part.WHOLE,
+                            false,
+                            (_, _, value, _, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -275,6 +279,7 @@ public final class Bilinear {
                     first,
                     block.second(),
                     part != Part.WHOLE,
+                    !rounding.isExact(),
                     rounding.isExact() ? sink : notingZeros(block, table, sink));
             if (!rounding.isExact()) {
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());

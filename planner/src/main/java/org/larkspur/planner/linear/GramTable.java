@@ -61,13 +61,18 @@ public final class GramTable {
         void add(int first, int second, double value, double pivots, boolean fractional);
     }
 
-    /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
-    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
+    /**
+     * The weighted sum over the rows of each first line times each second line, or only of those that face.
+     *
+     * @param sizesTerms whether the sink is also told the size of the terms that have a fractional coefficient
+     */
+    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, boolean sizesTerms, CellSink sink) {
         if (symmetric && second.length < first.length) {
             contract(
                     second,
                     first,
                     diagonal,
+                    sizesTerms,
                     (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
             return;
         }
@@ -80,11 +85,16 @@ public final class GramTable {
         double[] totals = new double[second.length];
         Arrays.setAll(totals, j -> dot(second[j], offsets[j], ofOnes));
         double[] sums = new double[width];
+        double[] rounded = new double[width];
         for (int i = 0; i < first.length; i++) {
             Arrays.fill(sums, 0);
+            Arrays.fill(rounded, 0);
             LinearColumn line = first[i];
             for (int e = 0; e < line.index().length; e++) {
                 addRow(left.position[line.index()[e]], line.coef()[e], sums);
+                if (sizesTerms && line.coef()[e] % 1 != 0) {
+                    addSizes(left.position[line.index()[e]], line.coef()[e], rounded);
+                }
             }
             double offset = left.offsetOf(line);
             double ownTerms = left.termsOf(line);
@@ -94,7 +104,8 @@ public final class GramTable {
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 // The script's rows would each have been rounded at the size of their terms, alike or at random.
                 double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
-                        + ownTerms * (Math.abs(totals[j]) + norms[j]);
+                        + ownTerms * (Math.abs(totals[j]) + norms[j])
+                        + (sizesTerms ? roundedTerms(second[j], sums, rounded) : 0);
                 boolean fractional = ownFractions || fractions[j];
                 sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots, fractional);
             }
@@ -234,6 +245,23 @@ public final class GramTable {
                 sums[col] += factor * cells[first + col];
             }
         }
+    }
+
+    private void addSizes(int row, double factor, double[] sizes) {
+        for (int col = 0; col < sizes.length; col++) {
+            sizes[col] += Math.abs(factor * cells[row * width + col]);
+        }
+    }
+
+    /** Where they cancel, what is left is a few of their last places. It may well be the same under a perturbed run's coefficients. */
+    private double roundedTerms(LinearColumn line, double[] sums, double[] roundedInSums) {
+        double size = 0;
+        for (int e = 0; e < line.index().length; e++) {
+            int at = right.position[line.index()[e]];
+            double coef = line.coef()[e];
+            size += Math.abs(coef) * Math.max(roundedInSums[at], coef % 1 == 0 ? 0 : Math.abs(sums[at]));
+        }
+        return Double.isFinite(size) ? size : 0;
     }
 
     private double dot(LinearColumn line, double offset, double[] sums) {

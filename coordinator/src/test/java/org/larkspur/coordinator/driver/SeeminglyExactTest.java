@@ -1,0 +1,52 @@
+package org.larkspur.coordinator.driver;
+
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.testing.KnownIssue;
+
+/** Values that come out round here, or equal, though another engine rounds on its way to them. */
+class SeeminglyExactTest {
+    private final Random random = new Random(3);
+    private final Scripts scripts = new Scripts(
+            new MemoryConsortium().atLenders("X", table(3, (_, _) -> random.nextGaussian())),
+            "X = read('X'); n = nrow(X)\n");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 1 + (sum(matrix(0.1, n, 1)) == 120)",
+                "B = 1 + (mean(matrix(0.1, n, 1)) >= 0.1)",
+                "B = 1 + 1e12 * (sum(matrix(0.1, n, 1)) - 120)",
+                "B = 1 + (t(matrix(0.1, n, 1)) %*% matrix(1, n, 1) == 120)"
+            })
+    void aSumOfAFilledColumnIsRounded(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void aFilledColumnOfFewBitsAddsExactly() throws InterruptedException {
+        scripts.assertRight("B = (sum(matrix(0.25, n, 1)) == 300) + (t(matrix(3, n, 1)) %*% matrix(1, n, 1) == 3 * n)");
+        scripts.assertRight("w = matrix(1 / n, n, 1); B = t(X) %*% (w / sum(w))");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"B = 1 + (sin(0.5235987755982989) == 0.5)", "B = 1 + sum(sin(0.5235987755982989 + 0 * X) == 0.5)"
+            })
+    void aLibrarysRoundResultHasBeenRounded(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue("R7: two spellings of one sum are computed alike, and so tie exactly, though NumPy rounds them apart")
+    void twoSpellingsOfOneSumNeedNotTie() {
+        scripts.assertFails(
+                "w = matrix('0.1 0.2 0.3', 3, 1); B = 1 + sum(rowSums(X * t(w)) != X %*% w)",
+                ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+}
