@@ -15,4 +15,4 @@ On three its errors nearly cancelled.
 but must then tell it from the true zeros between two levels of one column. That has not been tried.
 
 Of 4,500 short scripts on ties that were run afterwards, none was wrong, but three were returned although rounding decides them. One is `(-2) ^ (2 + d)` of this same `d`: it gave 6, as exact
-arithmetic does, where NumPy has NaN. They have not been traced.
+arithmetic does, where NumPy has NaN. [`1071`](1071-a-product-that-cancelled-alike-in-two-runs.md) traces that one, and mends both it and the exact zero.

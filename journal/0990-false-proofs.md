@@ -9,7 +9,7 @@ Below, `d` and `e` are zero here and not in every engine, and `u = 1 + d`.
 | Two steps on the same inputs were taken for one value if their results had the same bits | `rev(v)` and `v`; `pnorm(d)` and `pnorm(d, sd=0.01)`; a median and a quantile | A step that moves cells is known by their names, and a function by its name and parameters |
 | Recipes go by their values' bits, so a rounded value could drop out of a check or get another's range | a filter on `g >= 2 * u` after one on `g >= 2`; `p %*% matrix(u, 1, 3)`; a cell cut from a row | No proof is given if a rounded broadcast value looks like another or like ones, or if a range was found by its value (`ClaimedRanges`) |
 | The test's range was dropped if the value that it passed over had failed | `ifelse(d <= 0, A, solve(singular, b))`, and likewise `&` and `\|` | The job is refused if that test is undecided (`Decisions`) |
-| A range takes 0 and -0 for one value | `atan(1 / (0 * d))` | No proof is given if such a zero may be divided by (`SignedZeros`, `RangedRecipe`) |
+| A range takes 0 and -0 for one value | `atan(1 / (0 * d))` | No proof is given if such a zero may be divided by (`ProvableSteps`, `RangedRecipe`) |
 
 **Test.** `FalseProofsTest`.
 
