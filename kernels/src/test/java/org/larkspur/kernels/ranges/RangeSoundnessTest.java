@@ -40,7 +40,7 @@ class RangeSoundnessTest {
         Double.MAX_VALUE,
         INFINITY
     };
-    private static final int TRIES = Integer.getInteger("tries", 20_000);
+    private static final int TRIES = 20_000;
     private static final int TERMS = 3;
 
     private final Random random = new Random(1);

@@ -95,22 +95,25 @@ public final class RangeRules {
     }
 
     static Supplier<Matrix> fold(RowFold function, Axis axis, Supplier<Matrix> recipe) {
-        RangeRule.Bounding rule = step -> {
-            if (step.input(0).size() == 1
-                    && step.input(0).value().equals(step.result())
-                    && function != RowFold.INDEX_OF_MIN
-                    && function != RowFold.INDEX_OF_MAX) {
-                return step.input(0);
-            }
-            RangedMatrix rows = switch (axis) {
-                case ROW -> step.input(0);
-                case COLUMN -> step.input(0).rearranged(Matrix::transpose);
-                case ALL -> step.input(0).rearranged(cells -> Matrix.row(cells.values()));
-            };
-            return SumRanges.ofRows(function, rows, step.result());
-        };
+        RangeRule.Bounding rule = step -> folded(function, axis, step);
         // Partial products may overflow or underflow in one order only.
-        return ruled(List.of(function, axis), recipe, function == RowFold.PRODUCT ? rule::of : rule);
+        RangeRule estimate = step -> folded(function, axis, step);
+        return ruled(List.of(function, axis), recipe, function == RowFold.PRODUCT ? estimate : rule);
+    }
+
+    private static RangedMatrix folded(RowFold function, Axis axis, RangeRule.Step step) {
+        if (step.input(0).size() == 1
+                && step.input(0).value().equals(step.result())
+                && function != RowFold.INDEX_OF_MIN
+                && function != RowFold.INDEX_OF_MAX) {
+            return step.input(0);
+        }
+        RangedMatrix rows = switch (axis) {
+            case ROW -> step.input(0);
+            case COLUMN -> step.input(0).rearranged(Matrix::transpose);
+            case ALL -> step.input(0).rearranged(cells -> Matrix.row(cells.values()));
+        };
+        return SumRanges.ofRows(function, rows, step.result());
     }
 
     /** Of the products of terms with their count, and the terms. */
