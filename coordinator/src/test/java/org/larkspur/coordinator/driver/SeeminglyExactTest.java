@@ -43,6 +43,13 @@ class SeeminglyExactTest {
     }
 
     @Test
+    @KnownIssue("R7: a sum of fractions that is whole at every site loses its range in a later sum of squares")
+    void theSpreadOfAConstantWhoseSumsAreWholeNeedNotBeZero() {
+        new Scripts(new MemoryConsortium().atLenders("C", table(1, (_, _) -> 0.1)), "")
+                .assertFails("B = 1 + (sd(read('C')) > 0)", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
     @KnownIssue("R7: two spellings of one sum are computed alike, and so tie exactly, though NumPy rounds them apart")
     void twoSpellingsOfOneSumNeedNotTie() {
         scripts.assertFails(
