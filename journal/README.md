@@ -446,6 +446,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [1050](1050-a-clock-that-outran-its-jobs.md) | A simulated clock that outran its jobs |
 | [1051](1051-tests-that-needed-a-quiet-machine.md) | Tests that needed a quiet machine |
+| [1070](1070-a-proof-passes-only-bounded-steps.md) | A proof passed steps whose ranges were no bounds (R7) |
+| [1071](1071-a-product-that-cancelled-alike-in-two-runs.md) | A product from X'X cancelled to the same bits in two runs (R7) |
+| [1072](1072-round-results-that-were-rounded.md) | Round results that had been rounded (R7) |
+| [1073](1073-campaigns-against-the-proof.md) | Campaigns against the proof (R7) |
 | [1110](1110-a-stalled-leader-falls-silent-at-once.md) | H6: a stalled leader falls silent at once |
 | [1111](1111-ledgers-that-differ-share-their-results.md) | L1: ledgers that differ give each other their results |
 | [1112](1112-an-overdraft-that-was-not-needed.md) | H18: an overdraft that the heap did not need |
