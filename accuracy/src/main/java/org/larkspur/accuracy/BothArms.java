@@ -4,16 +4,23 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Fork;
+import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
 
 /**
  * Follows the other arm of each branch that rounding decides, as in {@code if (r > 1) r = 1}. Each path is the whole script
- * again, under the whole check. The result stands if they all end within the tolerance of it.
+ * again, under the whole check. The result stands if they all end within the tolerance of it. Combinations of other arms may be
+ * left out only if no arm changes a later value by more than rounding.
  */
 final class BothArms {
     private static final int MOST_FORKS = 128;
@@ -21,17 +28,27 @@ final class BothArms {
     /** Those that differ from the script's own at the fewest branches come first, and all that differ at one are taken. */
     private static final int MOST_PATHS = 31;
 
+    /** A tie in a loop may stay for all its turns, as that of a vector which is scaled back to length 1 does. */
+    private static final int MOST_CARRIED_FORKS = 8;
+
     private static final String HINT = "Compare with a margin, such as abs(a - b) < 1e-9, or round the value first.";
 
     private final Check check;
     private final double tolerance;
-    private final Deque<Map<Fork.Visit, Boolean>> open = new ArrayDeque<>();
+    private final Deque<Detour> open = new ArrayDeque<>();
+    private final Set<Integer> seen = new HashSet<>();
+    private final Set<Integer> followed = new HashSet<>();
+    private boolean droppedPaths;
+    private boolean needsEveryPath;
 
     /**
      * @param forks the branches on the way to the verdict that rounding decided, in order
      * @param proved whether the verdict overrules a refusal. That may have been for any path, so none can be left out.
      */
-    record Path(AccuracyVerdict verdict, List<Fork> forks, boolean reordered, boolean proved) {}
+    record Path(AccuracyVerdict verdict, List<Fork> forks, Operands operands, boolean reordered, boolean proved) {}
+
+    /** A path that is yet to be run, and the one that it leaves at the fork. */
+    private record Detour(Map<Fork.Visit, Boolean> arms, Fork fork, Operands ofParent) {}
 
     interface Check {
         /** A failure of the script is a verdict, unless no arm is given. */
@@ -47,39 +64,86 @@ final class BothArms {
         Path own = check.along(Map.of());
         if (!(own.verdict instanceof AccuracyVerdict.Vouched vouched)) {
             return own.verdict;
-        } else if (own.forks.size() > MOST_FORKS) {
+        } else if (uncarried(own).size() > MOST_FORKS) {
             return refusal(own, "more than " + MOST_FORKS + " branches");
         }
         List<Double> errors = new ArrayList<>(vouched.estimatedErrors());
-        branchOff(Map.of(), own.forks);
-        boolean proved = own.proved;
-        for (int left = Math.max(MOST_PATHS, own.forks.size()); !open.isEmpty(); left--) {
-            if (proved && open.size() > left) {
+        for (Fork fork : someCarried(own)) {
+            Optional<AccuracyVerdict> objection =
+                    objection(own, check.along(Map.of(fork.visit(), !fork.outcome())), errors);
+            if (objection.isPresent()) {
+                return objection.get();
+            }
+        }
+        branchOff(Map.of(), own);
+        for (int left = Math.max(MOST_PATHS, open.size()); !open.isEmpty(); left--) {
+            if ((needsEveryPath && (droppedPaths || open.size() > left))
+                    || (left == 0 && !followed.containsAll(seen))) {
                 return refusal(own, "more branches than can be followed");
             } else if (left == 0) {
-                break;
+                // What an arm changes may be used only in that arm, where no two paths can be compared.
+                return objection(own, check.along(everyOtherArm(own)), errors)
+                        .orElseGet(() -> new AccuracyVerdict.Vouched(vouched.result(), errors));
             }
-            Map<Fork.Visit, Boolean> arms = open.poll();
-            Path other = check.along(arms);
-            if (other.verdict instanceof AccuracyVerdict.Replan) {
-                return other.verdict;
-            } else if (!(other.verdict instanceof AccuracyVerdict.Vouched theirs
-                    && agree(vouched.result(), theirs, errors))) {
-                return refusal(own, "a branch, and its arms do not give the same outputs");
+            Detour detour = open.poll();
+            Path other = check.along(detour.arms);
+            Optional<AccuracyVerdict> objection = objection(own, other, errors);
+            if (objection.isPresent()) {
+                return objection.get();
             }
-            proved |= other.proved;
-            branchOff(arms, other.forks);
+            followed.add(detour.fork.visit().branch());
+            needsEveryPath |= other.operands.differFrom(detour.ofParent);
+            branchOff(detour.arms, other);
         }
         return new AccuracyVerdict.Vouched(vouched.result(), errors);
     }
 
-    private void branchOff(Map<Fork.Visit, Boolean> arms, List<Fork> forks) {
+    private static List<Fork> uncarried(Path path) {
+        return path.forks.stream().filter(fork -> !fork.carried()).toList();
+    }
+
+    private static Map<Fork.Visit, Boolean> everyOtherArm(Path path) {
+        return uncarried(path).stream().collect(Collectors.toMap(Fork::visit, fork -> !fork.outcome()));
+    }
+
+    /** Of each branch the first, the last and some evenly between them. */
+    private static List<Fork> someCarried(Path path) {
+        return path.forks.stream()
+                .filter(Fork::carried)
+                .collect(Collectors.groupingBy(fork -> fork.visit().branch()))
+                .values()
+                .stream()
+                .flatMap(forks -> IntStream.range(0, MOST_CARRIED_FORKS)
+                        .map(i -> i * (forks.size() - 1) / (MOST_CARRIED_FORKS - 1))
+                        .distinct()
+                        .mapToObj(forks::get))
+                .toList();
+    }
+
+    private void branchOff(Map<Fork.Visit, Boolean> arms, Path path) {
+        needsEveryPath |= path.proved;
         Map<Fork.Visit, Boolean> taken = new HashMap<>(arms);
-        for (int i = 0; i < forks.size() && open.size() < MOST_FORKS; i++) {
-            taken.put(forks.get(i).visit(), !forks.get(i).outcome());
-            open.add(Map.copyOf(taken));
-            taken.put(forks.get(i).visit(), forks.get(i).outcome());
+        for (Fork fork : uncarried(path)) {
+            seen.add(fork.visit().branch());
+            if (open.size() < MOST_FORKS) {
+                taken.put(fork.visit(), !fork.outcome());
+                open.add(new Detour(Map.copyOf(taken), fork, path.operands));
+                taken.put(fork.visit(), fork.outcome());
+            } else {
+                droppedPaths = true;
+            }
         }
+    }
+
+    private Optional<AccuracyVerdict> objection(Path own, Path other, List<Double> errors) {
+        if (other.verdict instanceof AccuracyVerdict.Replan) {
+            return Optional.of(other.verdict);
+        }
+        return own.verdict instanceof AccuracyVerdict.Vouched ours
+                        && other.verdict instanceof AccuracyVerdict.Vouched theirs
+                        && agree(ours.result(), theirs, errors)
+                ? Optional.empty()
+                : Optional.of(refusal(own, "a branch, and its arms do not give the same outputs"));
     }
 
     /** @param errors grow to cover the other path's outputs */

@@ -27,6 +27,7 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
+import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
 import org.larkspur.language.Rounding;
@@ -51,6 +52,9 @@ final class RangeVerification {
 
     /** Of the last replay, as far as it got. */
     private List<Fork> forks = List.of();
+
+    private Operands operands = new Operands();
+    private boolean leftAHazardUnchecked;
 
     /** Leaves every value as it is. */
     private record Ranged(Optional<RangeObserver> ranges) implements Rounding {
@@ -107,13 +111,19 @@ final class RangeVerification {
 
     /** The verdict on the runs that were started last, unless the ranges refute it, or prove the result after all. */
     BothArms.Path review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
+        leftAHazardUnchecked = false;
         AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
                 ? refutation(tolerance).orElse(verdict)
                 : verdict;
         Optional<AccuracyVerdict> proof =
                 reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance) : Optional.empty();
         MemoryAccount.current().hold(this, 0);
-        return new BothArms.Path(proof.orElse(reviewed), forks, own.reordered(), proof.isPresent());
+        return new BothArms.Path(proof.orElse(reviewed), forks, operands, own.reordered(), proof.isPresent());
+    }
+
+    /** Whether the last review has trusted a recipe that may have a kink, and that the sites have not checked. */
+    boolean leftAHazardUnchecked() {
+        return leftAHazardUnchecked;
     }
 
     /** A refusal or a fork stands unless a replay with narrower ranges gets to the end without one. */
@@ -172,10 +182,12 @@ final class RangeVerification {
             confirmed.addAll(withFinding(Finding.CONFIRMED, wanted, replies));
             confirmed.removeAll(refuted);
             confirmed.removeAll(unknown);
+            MeasuredRanges last = hopeful;
             if (!refuted.isEmpty() || !unknown.isEmpty()) {
-                ended = replay(measured(tolerance, assumptions, check -> findingOf(replies.get(check))))
-                        .isPresent();
+                last = measured(tolerance, assumptions, check -> findingOf(replies.get(check)));
+                ended = replay(last).isPresent();
             }
+            leftAHazardUnchecked |= last.leftAHazardUnchecked();
             return new Outcome(Optional.empty(), forks, ended, hopeful.wholeSums(), confirmed, refuted);
         } catch (LarkspurException failure) {
             return new Outcome(
@@ -274,6 +286,7 @@ final class RangeVerification {
             return Optional.empty();
         } finally {
             forks = execution.forks();
+            operands = execution.operands();
         }
     }
 

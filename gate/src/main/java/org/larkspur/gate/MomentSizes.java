@@ -2,6 +2,7 @@ package org.larkspur.gate;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 
@@ -10,6 +11,9 @@ import org.larkspur.algebra.fragment.MomentTable;
  * they show. What it tells of their columns is the exponent of a spread, on which the table's pivots depend already.
  */
 final class MomentSizes {
+    /** The coordinator judges a zero by its columns' means, unless it is told of cells that are so many times larger. */
+    private static final double MOST_ABOVE_THE_MEAN = 16;
+
     private MomentSizes() {}
 
     /** @return see {@link MomentTable#sizes} */
@@ -21,13 +25,20 @@ final class MomentSizes {
         double[] left = sizesOf(sums.left(), released.leftPivot());
         double[] right = sizesOf(sums.right(), released.rightPivot());
         double[] told = new double[left.length + right.length];
+        Matrix cells = released.cells();
+        double weight = cells.get(left.length - 1, right.length - 1);
+        double[] leftExcess = overMeans(left, released.leftPivot(), i -> cells.get(i, right.length - 1) / weight);
+        double[] rightExcess = overMeans(right, released.rightPivot(), j -> cells.get(left.length - 1, j) / weight);
         boolean any = false;
         for (int i = 0; i < left.length; i++) {
             for (int j = 0; j < right.length; j++) {
                 double cell = Math.abs(released.cells().get(i, j));
                 boolean cancelsToZero = (j == right.length - 1 && isUnshifted(released.leftPivot(), i))
                         || (i == left.length - 1 && isUnshifted(released.rightPivot(), j));
-                if ((cell > 0 || cancelsToZero) && cell < ReleaseGate.CANCELLED * left[i] * right[j]) {
+                boolean sizeIsHidden = i < left.length - 1
+                        && j < right.length - 1
+                        && Math.max(leftExcess[i], rightExcess[j]) > MOST_ABOVE_THE_MEAN;
+                if ((cell > 0 || cancelsToZero || sizeIsHidden) && cell < ReleaseGate.CANCELLED * left[i] * right[j]) {
                     told[i] = left[i];
                     told[left.length + j] = right[j];
                     any = true;
@@ -35,6 +46,17 @@ final class MomentSizes {
             }
         }
         return any ? Optional.of(Matrix.row(told)) : Optional.empty();
+    }
+
+    /** How many times larger each column's cells are than its mean. NaN if its sum is withheld, so that nothing is told of it. */
+    private static double[] overMeans(double[] sizes, Matrix pivots, IntToDoubleFunction beyondPivot) {
+        double[] ratios = new double[pivots.cols()];
+        Arrays.setAll(
+                ratios,
+                col -> sizes[col]
+                        / sizes[ratios.length]
+                        / Math.abs(pivots.get(0, col) + beyondPivot.applyAsDouble(col)));
+        return ratios;
     }
 
     /** Two columns may give zero because they share no row. One column's own sum, about no pivot, can only have cancelled. */

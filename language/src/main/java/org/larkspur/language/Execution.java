@@ -27,4 +27,7 @@ public interface Execution {
 
     /** In a run that carries ranges: the other branches so far whose conditions they left open, in order. */
     List<Fork> forks();
+
+    /** In a run that carries ranges: what its instructions have been given so far. */
+    Operands operands();
 }

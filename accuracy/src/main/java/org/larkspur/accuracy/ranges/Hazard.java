@@ -1,8 +1,10 @@
 package org.larkspur.accuracy.ranges;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -20,7 +22,9 @@ enum Hazard {
     SMOOTH,
     /** Any other curved function. */
     CURVE,
-    /** A jump or a clamp. */
+    /** A bend, where the result does not jump. */
+    CLAMP,
+    /** A comparison, a rounding or a choice. */
     JUMP,
     /** A broadcast value has a kink already, wide enough to matter. */
     KINK;
@@ -37,15 +41,22 @@ enum Hazard {
             UnaryOp.TANH);
 
     static Hazard of(RangeCheck check) {
+        return ofEachStep(check).max(Comparator.naturalOrder()).orElseThrow();
+    }
+
+    /** Whether the recipe gives a rounded value to a jump, whatever else it does. */
+    static boolean jumps(RangeCheck check) {
+        return ofEachStep(check).anyMatch(hazard -> hazard == JUMP);
+    }
+
+    private static Stream<Hazard> ofEachStep(RangeCheck check) {
         List<RowExpr> nodes = check.nodes();
         boolean[] rounded = check.rounded();
         int operands = check.fragment().operands().size();
-        Hazard worst = check.roots().stream().skip(operands).anyMatch(filter -> rounded[filter]) ? JUMP : NONE;
-        for (int at = 0; at < nodes.size(); at++) {
-            Hazard own = ofStep(check, nodes, rounded, at);
-            worst = own.compareTo(worst) > 0 ? own : worst;
-        }
-        return worst;
+        Hazard ofFilters = check.roots().stream().skip(operands).anyMatch(filter -> rounded[filter]) ? JUMP : NONE;
+        return Stream.concat(
+                Stream.of(ofFilters),
+                IntStream.range(0, nodes.size()).mapToObj(at -> ofStep(check, nodes, rounded, at)));
     }
 
     private static Hazard ofStep(RangeCheck check, List<RowExpr> nodes, boolean[] rounded, int at) {
@@ -57,6 +68,7 @@ enum Hazard {
         }
         return switch (nodes.get(at).op()) {
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> NONE;
+            case RowOp.Unary(UnaryOp function) when function == UnaryOp.ABS -> CLAMP;
             case RowOp.Unary(UnaryOp function) when WITHOUT_POLES.contains(function) -> SMOOTH;
             case RowOp.Unary(UnaryOp function) ->
                 function.isTranscendental() || function == UnaryOp.SQRT ? CURVE : JUMP;
@@ -70,10 +82,16 @@ enum Hazard {
                                 : CURVE;
                     case DIVIDE ->
                         mayBeNoise(check, nodes, rounded, step.inputs().getLast()) ? CURVE : NONE;
+                    case MIN, MAX -> CLAMP;
                     default -> JUMP;
                 };
             case RowOp.Choose _ -> rounded[step.inputs().getFirst()] ? JUMP : NONE;
-            case RowOp.Fold(RowFold function) -> function == RowFold.SUM || function == RowFold.PRODUCT ? NONE : JUMP;
+            case RowOp.Fold(RowFold function) ->
+                switch (function) {
+                    case SUM, PRODUCT -> NONE;
+                    case MIN, MAX -> CLAMP;
+                    default -> JUMP;
+                };
             default -> NONE;
         };
     }

@@ -35,13 +35,15 @@ public final class MeasuredRanges implements RangeObserver {
     private static final double KINK_OF_A_PART = 0x1p-36;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
-    /** Loops may take half of each, so that they leave room for what follows them. */
-    private static final int MOST_CHECKS = 1024;
+    private static final int MOST_WHOLE_SUMS = 1024;
 
     /** A loop that takes a column at a time has a new aggregate in each turn, and its curves are checked in only so many. */
     private static final int FEW_CHECKS = 16;
 
+    /** Loops may take half, so that they leave room for what follows them. */
     private static final long MOST_CELLS_OF_CHECKS = 1 << 21;
+
+    private static final int CELLS_OF_A_STEP = 16;
 
     private static final String HINT = "Compare with a margin, put a threshold between two possible values, and do not "
             + "divide by, or take the root of, what may be zero. Print a residual that should be zero, and do not write it.";
@@ -64,6 +66,7 @@ public final class MeasuredRanges implements RangeObserver {
     private final Map<Lineage, WantedCheck> wholeSums = new LinkedHashMap<>();
     private final Map<AggregateHistory.Kind, Turns> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
+    private boolean leftAHazardUnchecked;
 
     /**
      * @param parts gives the sums that are checked in place of an aggregate over several groups of sites
@@ -85,6 +88,11 @@ public final class MeasuredRanges implements RangeObserver {
     /** The checks that the replay has relied on. */
     public List<WantedCheck> wanted() {
         return new ArrayList<>(wanted.values());
+    }
+
+    /** Whether it met a recipe with a jump, a clamp, a pole or an edge that the sites have not checked. */
+    public boolean leftAHazardUnchecked() {
+        return leftAHazardUnchecked;
     }
 
     /** The checks that would tell whether the sums that came out whole are exact. */
@@ -116,22 +124,21 @@ public final class MeasuredRanges implements RangeObserver {
         if (assumptions.refuted().contains(aggregate.lineage())) {
             turns.refute();
         }
-        boolean late = place.restsOnLoop() && turns.passesOverNext();
+        boolean late = place.restsOnLoop() && turns.nextIsLate();
         boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
         Matrix allowance = allowance(entry, answer, kinked);
-        Optional<RangeCheck> check =
-                late ? Optional.empty() : broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
+        Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
+        boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
+        Optional<RangeCheck> check = recipe.filter(found -> !late || (!settled && Hazard.jumps(found)));
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
                 ? Hazard.SMOOTH
-                : turns.isFirst() && wanted.size() < FEW_CHECKS ? Hazard.CURVE : Hazard.JUMP;
+                : turns.isFirst() && wanted.size() < FEW_CHECKS ? Hazard.CURVE : Hazard.CLAMP;
         if (check.isPresent() && !mayTrust(check.get(), place, mildestChecked)) {
             return RangedMatrix.anything(answer);
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
                 || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
         Optional<Matrix> doubts = late ? Optional.empty() : doubts(aggregate, entry, place);
-        // Products are left out, or every ill-conditioned fit to whole columns would need a check at the sites.
-        boolean kinksWholeSums = assumptions.kinksWholeSums() && aggregate instanceof Fragment.Sums;
         boolean squares = Squares.areSummedBy(aggregate);
         boolean gram = Squares.areOnTheDiagonalOf(aggregate);
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
@@ -152,7 +159,7 @@ public final class MeasuredRanges implements RangeObserver {
                 double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
                 double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
                 ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
-                kink += doubted && kinksWholeSums ? radius : 0;
+                kink += doubted && assumptions.kinksWholeSums() ? radius : 0;
                 ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
             }
         }
@@ -163,7 +170,7 @@ public final class MeasuredRanges implements RangeObserver {
 
     /** Zero in each whole cell that is not to be taken for exact. */
     private Optional<Matrix> doubts(Fragment aggregate, AggregateHistory.Entry entry, Place place) {
-        if (wholeSums.size() == MOST_CHECKS || !WholeSums.areInDoubt(aggregate, entry)) {
+        if (wholeSums.size() == MOST_WHOLE_SUMS || !WholeSums.areInDoubt(aggregate, entry)) {
             return Optional.empty();
         }
         Matrix allowance = WholeSums.allowance(entry.answer(), entry);
@@ -185,7 +192,8 @@ public final class MeasuredRanges implements RangeObserver {
             return true;
         }
         boolean trusted = true;
-        for (Fragment part : parts.apply(check.fragment())) {
+        List<Fragment> ownParts = parts.apply(check.fragment());
+        for (Fragment part : ownParts) {
             trusted &= broadcasts
                     .checkOf(part, RangeCheck.Scope.SHARE_OF_KINK, Matrix.scalar(KINK_OF_A_PART))
                     .map(ofPart -> mayTrust(ofPart, place, mildestChecked))
@@ -194,14 +202,15 @@ public final class MeasuredRanges implements RangeObserver {
         Lineage name = check.lineage();
         int share = place.inLoop() ? 2 : 1;
         WantedCheck one = new WantedCheck(check, place.line());
-        if (wanted.size() < MOST_CHECKS / share
-                && cellsOfChecks + one.cells() <= MOST_CELLS_OF_CHECKS / share
-                && !wanted.containsKey(name)) {
+        long cells = one.cells() + (long) CELLS_OF_A_STEP * check.steps().size();
+        if (cellsOfChecks + cells <= MOST_CELLS_OF_CHECKS / share && !wanted.containsKey(name)) {
             wanted.put(name, one);
-            cellsOfChecks += one.cells();
+            cellsOfChecks += cells;
         }
+        Finding finding = wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN;
+        leftAHazardUnchecked |= finding == Finding.UNKNOWN && ownParts.isEmpty() && hazard != Hazard.SMOOTH;
         return trusted
-                && switch (wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN) {
+                && switch (finding) {
                     case CONFIRMED -> true;
                     case REFUTED -> false;
                     case UNKNOWN ->

@@ -1,25 +1,58 @@
 package org.larkspur.accuracy.ranges;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.kernels.ranges.SolverRanges;
 
 /**
- * What a replay has seen of one aggregate in the turns of a loop. A tie that the script's structure makes is there in every
- * turn, so the early turns tell whether the later ones need a check.
+ * What a replay has seen of one aggregate in the turns of a loop. The early turns tell whether the later ones need more than
+ * their jumps checked. Those are checked until the loop has settled, since a bisection ends on a tie by design.
  */
 final class Turns {
     private static final int CHECKED_IF_CARRIED = 4;
     private static final double KEPT = 0x1p-44;
 
+    /** A value that converges on a tie has moved by less than this share long before it gets there. */
+    private static final double SETTLED = 0x1p-20;
+
+    private List<Matrix> lastBroadcasts = List.of();
+    private double[] peaks = {};
     private boolean seen;
     private int carried;
     private boolean refuted;
     private boolean hadDigits;
     private double noise;
 
-    /** Counts a turn whose recipe rests on an earlier turn. Returns whether it goes without a check. */
-    boolean passesOverNext() {
+    /** Counts a turn whose recipe rests on an earlier turn. Returns whether it is past those that are checked in full. */
+    boolean nextIsLate() {
         return ++carried > CHECKED_IF_CARRIED && !refuted;
+    }
+
+    /** Hears of the recipe of each turn. Returns whether its broadcast values are nearly those of the turn before. */
+    boolean hasSettledAt(RangeCheck check) {
+        List<Matrix> broadcasts = check.nodes().stream()
+                .flatMap(node -> CanonicalText.broadcastOf(node.op()).stream())
+                .toList();
+        boolean settled = broadcasts.size() == lastBroadcasts.size();
+        peaks = settled ? peaks : new double[broadcasts.size()];
+        for (int i = 0; i < peaks.length; i++) {
+            double[] now = broadcasts.get(i).values();
+            peaks[i] = Math.max(peaks[i], SolverRanges.norm(now));
+            settled = settled
+                    && areWithin(SETTLED * peaks[i], now, lastBroadcasts.get(i).values());
+        }
+        lastBroadcasts = broadcasts;
+        return settled;
+    }
+
+    private static boolean areWithin(double distance, double[] now, double[] before) {
+        return now.length == before.length
+                && IntStream.range(0, now.length).noneMatch(cell -> Math.abs(now[cell] - before[cell]) > distance);
     }
 
     /** The first need not be in the loop's first turn, since an aggregate that nothing uses is never asked for. */

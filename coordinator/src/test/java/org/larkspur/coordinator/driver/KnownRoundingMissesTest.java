@@ -11,20 +11,13 @@ import org.larkspur.testing.KnownIssue;
 class KnownRoundingMissesTest {
     /** The value {@code d} is zero but for rounding, and no perturbed run is likely to make it {@code tie}. */
     private static final String OPENING = """
-            X = read('X'); x = X[, 1]; p = exp(X[, 2]); tiny = X[, 3]
+            X = read('X'); x = X[, 1]; p = exp(X[, 2])
             d = mean(p * 7) / mean(p) / 7 - 1; tie = 11 * 2 ^ (-52)
             """;
 
     private final Random random = new Random(5);
-    private final Scripts scripts = new Scripts(
-            new MemoryConsortium()
-                    .atLenders(
-                            "X",
-                            table(
-                                    3,
-                                    (row, col) ->
-                                            col < 2 ? random.nextGaussian() : row % 50 == 20 ? Math.nextUp(0.5) : 0.5)),
-            OPENING);
+    private final Scripts scripts =
+            new Scripts(new MemoryConsortium().atLenders("X", table(2, (_, _) -> random.nextGaussian())), OPENING);
 
     /** Adding from left to right moves the sum by 1.9e-12 of itself, and the result by 1.9e-9. */
     @Test
@@ -44,39 +37,22 @@ class KnownRoundingMissesTest {
     }
 
     @Test
-    @KnownIssue("R7: a branch on a value that its loop carries is left to the perturbed runs")
-    void aTieInACarriedBranchIsRefused() {
-        assertRefused("e = 1; B = 1; for (i in 1:4) { e = e - (d + 1) / 4; if (e == 5 * tie) B = 2 }");
+    @KnownIssue("R7: a tie on which a loop converges is left to the perturbed runs")
+    void aTieThatALoopClosesInOnIsRefused() {
+        assertRefused(
+                "B = 1; e = 1; for (i in 1:30) { e = (d + 1) + (e - 2) / 8 - 0.875 + 1 / 8; if (e == 2 / 7 + 5 * tie) B = 2 }");
     }
 
     @Test
-    @KnownIssue("R7: the sites check a loop's late turns only if an early one had a kink")
-    void aTieInTheRowsOfOneLateTurnIsRefused() {
-        assertRefused("B = 1; for (i in 1:9) B = B + mean(p * (B * (d + i - 9) * p / p != B * tie))");
+    @KnownIssue("R7: the sites check only the jumps of a loop's late turns")
+    void aPoleInTheRowsOfOneLateTurnIsRefused() {
+        assertRefused("B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (d - tie + (i - 9)) * p))");
     }
 
     @Test
-    @KnownIssue("R7: a product of columns that is whole at every site is judged only at jumps")
-    void aWholeProductThatIsMagnifiedIsRefused() {
-        assertRefused("B = 2 + 1e7 * (t(tiny) %*% (tiny > 0) - nrow(X) / 2)");
-    }
-
-    @Test
-    @KnownIssue("R7: the sites check no more than 512 recipes in loops")
-    void aTieBeyondTheLastCheckIsRefused() {
-        assertRefused("B = 0; for (i in 1:520) B = B + mean(p * (d + (i - 520) * p / p != tie))");
-    }
-
-    @Test
-    @KnownIssue("R7: only 31 paths are followed through the branches that rounding decides")
-    void aResultThatNeedsManyOtherArmsIsRefused() {
-        assertRefused("k = 0; for (i in 1:12) if (d == tie) k = k + 1; B = 1 + (k == 12)");
-    }
-
-    @Test
-    @KnownIssue("R7: a range does not tell 0 from -0")
-    void theSignOfAZeroThatAllTheRunsAgreeOnIsRefused() {
-        assertRefused("B = 2 + atan(1 / (0 * (d - tie)))");
+    @KnownIssue("R7: a range in the rows does not tell 0 from -0")
+    void theSignOfAZeroInTheRowsIsRefused() {
+        assertRefused("B = 2 + mean(atan(1 / (0 * (p * (d - tie)))))");
     }
 
     @Test

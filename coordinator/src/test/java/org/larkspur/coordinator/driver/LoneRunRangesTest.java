@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
-import org.larkspur.testing.KnownIssue;
 
 /** A long script has one perturbed run, which alone tells the range of an aggregate that is only rounding. */
 class LoneRunRangesTest {
@@ -30,7 +29,6 @@ class LoneRunRangesTest {
     }
 
     @Test
-    @KnownIssue("R7: a product that is read from X'X may cancel to exactly zero in the script and in its lone run")
     void theRunsErrorsMayCancelExactly() throws InterruptedException {
         assertHasNoSign(137);
     }

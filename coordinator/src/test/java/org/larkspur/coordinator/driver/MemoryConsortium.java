@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -251,11 +253,14 @@ final class MemoryConsortium implements Consortium {
     /** As the gate does, tells the size of each column that adds up to zero. */
     private static Partial withBalances(Fragment fragment, Partial partial, Map<DatasetName, Matrix> data) {
         if (partial instanceof MomentTable table && !((Fragment.Moments) fragment).symmetric()) {
-            double[] sizes = new double[table.cells().rows() + table.cells().cols()];
-            double[] left = balances(fragment.cohort(), ((Fragment.Moments) fragment).left(), data)
-                    .values();
-            System.arraycopy(left, 0, sizes, 0, left.length);
-            sizes[sizes.length - 1] = 1;
+            Fragment.Moments moments = (Fragment.Moments) fragment;
+            double ofOnes = Math.pow(data.get(moments.cohort().base()).rows(), 0.25);
+            double[] sizes = Stream.of(moments.left(), moments.right())
+                    .flatMapToDouble(side -> DoubleStream.concat(
+                            Arrays.stream(balances(moments.cohort(), side, data).values())
+                                    .map(norm -> norm / ofOnes),
+                            DoubleStream.of(ofOnes)))
+                    .toArray();
             return new MomentTable(
                     table.leftPivot(), table.rightPivot(), table.cells(), Optional.of(Matrix.row(sizes)));
         }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
-import org.larkspur.testing.KnownIssue;
 
 /** What no number of perturbed runs is sure to see: a jump, a pole, an edge or a clamp within rounding of a value. */
 class RangesTest {
@@ -89,10 +89,21 @@ class RangesTest {
     }
 
     @Test
-    @KnownIssue("R7: a parameter that may be zero is refused, though the result hardly depends on it")
     void aBoundOfRandomNumbersMayBeZeroButForRounding() {
         String script = "r = x - mean(x); B = rand(rows = 3, cols = 1, min = mean(r), max = 1, seed = 7)";
         assertThatCode(() -> on(0).assertRight(script)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aBoundThatMayBeZeroGivesItsRangeToTheCells() throws InterruptedException {
+        on(0).assertRight("r = x - mean(x); B = seq(mean(r), 1, 0.3) + seq(-1, mean(r), 0.3)");
+        for (String script : List.of(
+                "B = 2 + (rand(rows = 3, cols = 1, min = d, max = 1e-30, seed = 7) > 1e-15)",
+                "B = 2 + (rand(rows = 3, cols = 1, min = 0, max = d, seed = 7) == 1e-16)",
+                "B = 2 + (seq(d, 1, 0.3) == 2 ^ (-49))",
+                "B = nrow(seq(-1, d - 2 ^ (-49), 0.25))")) {
+            on(0).assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+        }
     }
 
     /** The residual is then only rounding, but it is not zero in all its cells at once. */

@@ -233,6 +233,47 @@ class ReorderedArithmeticTest {
         scripts.assertRight(withBalancedColumns() + "B = " + value);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(P[, 1]) %*% (P[, 2] + z)",
+                "t(P[, 1]) %*% (P %*% matrix('0 1 0.3', 3, 1))",
+                "t(P[, 1]) %*% (cbind(P, z) %*% matrix('0 1 0 0.3', 4, 1))",
+                "t(read('pairs')) %*% (huge + z)",
+                "sum(read('pairs') * (huge + z))"
+            })
+    void twoColumnsWithMeansOfZeroMayBalanceEachOther(String value) throws InterruptedException {
+        Matrix columns = table(3, (row, col) -> switch (col) {
+            case 0 -> row % 4 < 2 ? 1 : -1;
+            case 1 -> row % 2 == 0 ? 1e10 : -1e10;
+            default -> random.nextGaussian();
+        });
+        consortium.atLenders("P", columns).atLenders("pairs", table(1, (row, _) -> columns.get(row, 0)));
+
+        assertRightOrRefused(withBalancedColumns() + "P = read('P'); B = " + value);
+    }
+
+    /** The weighted means are below 1, since the large cells have hardly any weight. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = t(A[, 1] * w) %*% A[, 2] * 1e290",
+                "G = t(cbind(A[, 1], x) * w) %*% cbind(A[, 2], x); B = G[1, 1] * 1e290",
+                "G = t(cbind(A[, 1], z) * w) %*% A[, 2]; B = G[1, 1] * 1e290",
+                "G = t(cbind(A[, 2], z)) %*% (A[, 1] * w); B = G[1, 1] * 1e290"
+            })
+    void aSmallMeanDoesNotHideCellsThatScaleUpAZero(String script) throws InterruptedException {
+        consortium
+                .atLenders(
+                        "A",
+                        table(
+                                2,
+                                (row, col) -> row % 3 == 0 ? (col == 0 ? 1e50 : 1e-170) : row % 3 == col + 1 ? 0.5 : 0))
+                .atLenders("w", table(1, (row, _) -> row % 3 == 0 ? 1e-170 : 0.5));
+
+        assertRightOrRefused(withPartner() + "A = read('A'); w = read('w'); " + script);
+    }
+
     /** One balances within each lender, and the other only between them. */
     private String withBalancedColumns() {
         consortium.tellsBalances = true;

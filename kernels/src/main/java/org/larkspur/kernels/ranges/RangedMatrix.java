@@ -179,7 +179,7 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
     }
 
     /** The cell that stands at this place when a single row or column is repeated. */
-    int repeatedAt(int row, int col) {
+    public int repeatedAt(int row, int col) {
         return (rows() == 1 ? 0 : row * cols()) + (cols() == 1 ? 0 : col);
     }
 

@@ -88,6 +88,17 @@ public final class Call {
         return has(parameter) ? number(parameter) : fallback;
     }
 
+    /** A number that may lie on either side of zero. The caller gives its ranges to the result. */
+    double bound(String parameter, double fallback) {
+        if (!has(parameter) || graph.ranges().isEmpty()) {
+            return number(parameter, fallback);
+        }
+        Central bound = scalar(parameter);
+        double number = graph.need(bound.cells()).get(0, 0);
+        graph.decides(bound, "a bound", _ -> false);
+        return number;
+    }
+
     boolean flag(String parameter, boolean fallback) {
         return has(parameter) ? number(parameter) != 0 : fallback;
     }

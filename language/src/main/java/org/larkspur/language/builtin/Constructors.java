@@ -112,7 +112,7 @@ final class Constructors {
     }
 
     private static Value seq(Call call) {
-        double from = call.number("from");
+        double from = call.bound("from", 1);
         if (from == 1 && call.number("incr", 1) == 1 && Shapes.mayCountBorrowers(call.graph(), call.scalar("to"))) {
             Central last = call.scalar("to");
             return new Positions(
@@ -124,7 +124,7 @@ final class Constructors {
                                                     .verdict(() -> last.number() >= 1, Constructors::wrongWay, last))
                             : last);
         }
-        double to = call.number("to");
+        double to = call.bound("to", 1);
         double step = call.number("incr", from <= to ? 1 : -1);
         long length = LoopRanges.length(call, from, to, step);
         if (length == 0) {
@@ -149,30 +149,40 @@ final class Constructors {
     private static Value rand(Call call) {
         long rows = call.size("rows");
         long cols = call.size("cols");
-        double min = call.number("min", 0);
-        double max = call.number("max", 1);
+        double min = call.bound("min", 0);
+        double max = call.bound("max", 1);
         double sparsity = call.number("sparsity", 1);
         String pdf = call.text("pdf", "uniform");
         long seed = (long) call.number("seed", -1);
         if (!pdf.equals("uniform") && !pdf.equals("normal")) {
             throw Errors.unsupported("this pdf of rand", "Use \"uniform\" or \"normal\".");
         }
-        if (pdf.equals("normal") && (min != 0 || max != 1)) {
+        if (pdf.equals("normal") && (call.number("min", 0) != 0 || call.number("max", 1) != 1)) {
             throw Errors.script("normal numbers have no min or max", "Leave them out, and scale the result.");
         }
         if (!(sparsity >= 0 && sparsity <= 1)) {
             throw Errors.script("rand needs a sparsity from 0 to 1", "Give the share of cells that are not zero.");
         }
-        if (pdf.equals("uniform") && min == max && sparsity == 1) {
-            return constant(call, Central.number(min));
+        // The cells are to have the ranges of the bounds.
+        boolean ranged = call.graph().ranges().isPresent();
+        Central low = ranged && call.has("min") ? call.scalar("min") : Central.number(min);
+        Central high = ranged && call.has("max") ? call.scalar("max") : Central.number(max);
+        // Bounds that are equal may be so by rounding, which Call.number makes the ranges judge.
+        if (pdf.equals("uniform") && min == max && call.number("min", 0) == call.number("max", 1) && sparsity == 1) {
+            return constant(call, low);
         }
-        SplittableRandom random =
-                new SplittableRandom(seed == -1 ? call.graph().effects().nextSeed() : seed);
-        Cellwise.Cell draw = (_, _) -> {
-            double cell = pdf.equals("normal") ? random.nextGaussian() : min + (max - min) * random.nextDouble();
-            return random.nextDouble() < sparsity ? cell : 0;
+        long start = seed == -1 ? call.graph().effects().nextSeed() : seed;
+        Supplier<Matrix> recipe = () -> {
+            SplittableRandom random = new SplittableRandom(start);
+            double least = low.number();
+            double width = high.number() - least;
+            return Cellwise.tabulate((int) rows, (int) cols, (_, _) -> {
+                double cell = pdf.equals("normal") ? random.nextGaussian() : least + width * random.nextDouble();
+                return random.nextDouble() < sparsity ? cell : 0;
+            });
         };
-        Value drawn = call.tabulate(rows, cols, draw);
+        Value drawn = call.graph()
+                .matrix(call.name(), rows, cols, RangeRule.MONOTONE.beside("rand " + start, recipe), low, high);
         call.graph().meter().work((double) WORK_OF_A_DRAW * rows * cols);
         return drawn;
     }

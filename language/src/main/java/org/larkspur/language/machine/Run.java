@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -12,6 +11,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
+import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Speculation;
@@ -27,6 +27,7 @@ import org.larkspur.language.value.GraphWalk;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Limits;
 import org.larkspur.language.value.Meter;
+import org.larkspur.language.value.RangeTracker;
 import org.larkspur.language.value.Trace;
 
 /**
@@ -48,9 +49,10 @@ sealed class Run implements Execution permits RehearsedRun {
     private boolean atBackEdge;
     private Map<Fork.Visit, Boolean> arms = Map.of();
     private final List<PossibleFork> possibleForks = new ArrayList<>();
+    private Operands operands = new Operands();
 
     /** Its condition may still be pending. */
-    private record PossibleFork(Fork fork, BooleanSupplier isOpen) {}
+    private record PossibleFork(Fork.Visit visit, boolean outcome, int line, RangeTracker.Doubt doubt) {}
 
     /** @param before the machine at the branch */
     private record Guess(
@@ -59,7 +61,8 @@ sealed class Run implements Execution permits RehearsedRun {
             Machine before,
             Effects.Mark effects,
             long instructions,
-            int possibleForks) {}
+            int possibleForks,
+            Operands operands) {}
 
     Run(Program program, Map<String, Object> args, Datasets datasets, Rounding rounding, Speculation speculation) {
         this(
@@ -151,12 +154,14 @@ sealed class Run implements Execution permits RehearsedRun {
                 machine = guess.before;
                 graph.effects().revertTo(guess.effects);
                 possibleForks.subList(guess.possibleForks, possibleForks.size()).clear();
+                operands = guess.operands;
                 guesses.subList(i, guesses.size()).clear();
                 awaited = Optional.empty();
                 atBackEdge = false;
                 graph.backlog().startIteration();
             }
         }
+        operands = guesses.isEmpty() ? operands.confirmed() : operands;
     }
 
     /** Runs until a value is missing, a loop is far enough ahead, or the script ends. */
@@ -172,7 +177,10 @@ sealed class Run implements Execution permits RehearsedRun {
                 graph.at(machine.line());
                 graph.ranges()
                         .ifPresent(ranges -> ranges.at(
-                                machine.next(), machine.isInLoop(), machine.next() instanceof Instruction.Repeat));
+                                machine.next(),
+                                machine.isInLoop(),
+                                machine.next() instanceof Instruction.Repeat,
+                                operands));
                 graph.meter().instruction();
                 if (machine.next() instanceof Instruction.Branch branch) {
                     take(branch);
@@ -201,8 +209,7 @@ sealed class Run implements Execution permits RehearsedRun {
         if (given == null) {
             graph.ranges()
                     .flatMap(ranges -> ranges.leavesOpen(condition))
-                    .ifPresent(isOpen ->
-                            possibleForks.add(new PossibleFork(new Fork(visit, outcome, machine.line()), isOpen)));
+                    .ifPresent(doubt -> possibleForks.add(new PossibleFork(visit, outcome, machine.line(), doubt)));
         }
         if (branch.role() == Instruction.Role.TESTS_LOOP) {
             graph.sizes().tested(branch.id(), condition.cells(), outcome, machine.line());
@@ -232,7 +239,14 @@ sealed class Run implements Execution permits RehearsedRun {
     void guess(Central condition, boolean outcome) {
         long instructions = graph.meter().instructions();
         guesses.add(new Guess(
-                condition, outcome, new Machine(machine), graph.effects().mark(), instructions, possibleForks.size()));
+                condition,
+                outcome,
+                new Machine(machine),
+                graph.effects().mark(),
+                instructions,
+                possibleForks.size(),
+                operands));
+        operands = graph.ranges().isPresent() ? operands.onAGuess() : operands;
     }
 
     @Override
@@ -243,9 +257,14 @@ sealed class Run implements Execution permits RehearsedRun {
     @Override
     public List<Fork> forks() {
         return possibleForks.stream()
-                .filter(one -> one.isOpen.getAsBoolean())
-                .map(PossibleFork::fork)
+                .filter(one -> one.doubt.isOpen())
+                .map(one -> new Fork(one.visit, one.outcome, one.line, one.doubt.isCarried()))
                 .toList();
+    }
+
+    @Override
+    public Operands operands() {
+        return operands;
     }
 
     @Override

@@ -5,7 +5,6 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.algebra.BinaryOp;
@@ -18,19 +17,22 @@ import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.kernels.ranges.SampledRanges;
 import org.larkspur.kernels.ranges.ShortSums;
+import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
 
 /**
  * Carries ranges along one run's graph. A range would grow without bound in a loop, so a value that rests on an earlier turn
- * is cut back when a later one uses it. The growth of errors in such values, and the branches that they decide inside the loop,
- * are left to the perturbed runs.
+ * is cut back when a later one uses it. The growth of errors in such values, and the ties on which they converge, are left to the
+ * perturbed runs.
  */
 public final class RangeTracker {
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     private final RangeObserver observer;
     private final Map<Object, LoopCut> cuts = new IdentityHashMap<>();
+    private final Map<Object, Approach> approaches = new IdentityHashMap<>();
+    private Operands operands = new Operands();
     private Object instruction;
     private boolean inLoop;
     private long loops;
@@ -40,6 +42,8 @@ public final class RangeTracker {
 
     /** What is kept with a node. */
     static final class Track {
+        private final Object instruction;
+        private final Operands operands;
         private final boolean inLoop;
 
         /** Null outside loops. */
@@ -65,7 +69,15 @@ public final class RangeTracker {
 
         private boolean restsOnLoop;
 
-        private Track(LoopCut loopCut, long loop, long turn, long seed) {
+        /** Whether it has a kink from a comparison that came to a tie at once. */
+        private boolean tied;
+
+        /** Whether a zero in it may have the other sign in another engine. */
+        private boolean hasLooseZero;
+
+        private Track(Object instruction, Operands operands, LoopCut loopCut, long loop, long turn, long seed) {
+            this.instruction = instruction;
+            this.operands = operands;
             this.loopCut = loopCut;
             this.loop = loop;
             this.seed = seed;
@@ -103,7 +115,8 @@ public final class RangeTracker {
     }
 
     /** Says where the next instruction is. */
-    public void at(Object next, boolean insideLoop, boolean endsTurn) {
+    public void at(Object next, boolean insideLoop, boolean endsTurn, Operands checksums) {
+        operands = checksums;
         instruction = next;
         loops += insideLoop && !inLoop ? 1 : 0;
         inLoop = insideLoop && !observer.proves();
@@ -112,13 +125,14 @@ public final class RangeTracker {
 
     Track newTrack() {
         LoopCut cut = inLoop ? cuts.computeIfAbsent(instruction, _ -> new LoopCut()) : null;
-        return new Track(cut, loops, turn, mix(0, ++seeds));
+        return new Track(instruction, operands, cut, loops, turn, mix(0, ++seeds));
     }
 
     /** Takes a node that has its value, and still has its inputs. */
     void computed(Lazy<?> node) {
         Track track = inherited(node);
-        RangedMatrix[] inputs = inputsOf(node);
+        RangedMatrix[] inputs = inputsOf(node, input -> rangesOf(input, track));
+        track.operands.add(track.instruction, inputs);
         if (observer.proves() && zeros.mayBeToldApartBy(node, inputs)) {
             throw undecided("the sign of a zero");
         }
@@ -134,7 +148,7 @@ public final class RangeTracker {
                 }
             }
         } else if (node.value instanceof Matrix result) {
-            computed(node, track, inputs, result);
+            computed(node, track, atATie(node).orElse(inputs), result);
         } else if (node.value instanceof Boolean) {
             if (observer.proves()
                     && Arrays.stream(inputs)
@@ -148,6 +162,21 @@ public final class RangeTracker {
         }
     }
 
+    /** If the node compares two numbers in a loop, and they have come to a tie at once: their ranges, which are not cut. */
+    private Optional<RangedMatrix[]> atATie(Lazy<?> node) {
+        if (!(node.track.inLoop
+                && node.recipe instanceof RangeRule.Ruled ruled
+                && Approach.isFollowedBy(ruled.operator(), (Matrix) node.value))) {
+            return Optional.empty();
+        }
+        RangedMatrix[] sides = inputsOf(node, input -> rangesOf(input, input.track));
+        boolean tied = approaches
+                .computeIfAbsent(node.track.instruction, _ -> new Approach())
+                .tiesAtOnce(sides[0].full().get(0), sides[1].full().get(0));
+        node.track.tied |= tied;
+        return tied ? Optional.of(sides) : Optional.empty();
+    }
+
     @SuppressWarnings("ReferenceEquality")
     private void computed(Lazy<?> node, Track track, RangedMatrix[] inputs, Matrix result) {
         RangeRule.Ruled ruled = node.recipe instanceof RangeRule.Ruled given ? given : null;
@@ -159,6 +188,14 @@ public final class RangeTracker {
         if (track.restsOnLoop && ruled != null && onlyShrinksWithItsOperands(ruled.operator(), inputs)) {
             ranges = ranges.withoutBoundedKinks();
         }
+        Object operator = ruled == null ? null : ruled.operator();
+        if (LooseZeros.divisorOf(operator) >= 0 && hasLooseZero(node.inputs[LooseZeros.divisorOf(operator)])) {
+            ranges = LooseZeros.dividedBy(ranges);
+        }
+        track.hasLooseZero = LooseZeros.ariseIn(operator, inputs, result)
+                || (Arrays.stream(node.inputs).anyMatch(RangeTracker::hasLooseZero)
+                        && LooseZeros.passThrough(operator, result));
+        track.tied &= !ranges.kink().arePoints();
         if (ranges.isExact()) {
             track.origin = 0;
             track.restsOnLoop = false;
@@ -248,16 +285,17 @@ public final class RangeTracker {
             if (originOf(input) != 0) {
                 track.origin = mix(track.origin, input.track.origin);
                 track.restsOnLoop |= input.track.isCarriedTo(track);
+                track.tied |= input.track.tied;
             }
         }
         return track;
     }
 
     /** Null for an input that is no matrix. Inputs that are one value are one object. */
-    private static RangedMatrix[] inputsOf(Lazy<?> node) {
+    private static RangedMatrix[] inputsOf(Lazy<?> node, Function<Lazy<?>, RangedMatrix> ranges) {
         RangedMatrix[] inputs = new RangedMatrix[node.inputs.length];
         for (int i = 0; i < inputs.length; i++) {
-            inputs[i] = rangesOf(node.inputs[i], node.track);
+            inputs[i] = ranges.apply(node.inputs[i]);
         }
         if (inputs.length == 2
                 && inputs[0] != null
@@ -275,6 +313,10 @@ public final class RangeTracker {
             return node.track.ranges.isExact() ? node.track.ranges : node.track.seenBy(user);
         }
         return node.value instanceof Matrix value ? RangedMatrix.exact(value) : null;
+    }
+
+    private static boolean hasLooseZero(Lazy<?> node) {
+        return node.track != null && node.track.hasLooseZero;
     }
 
     private static long originOf(Lazy<?> node) {
@@ -308,22 +350,41 @@ public final class RangeTracker {
                 value);
     }
 
-    /** Unless it is sure to be false: whether engines may disagree on a branch's condition. Ask once that is known. */
-    public Optional<BooleanSupplier> leavesOpen(Central condition) {
-        Lazy<Matrix> node = condition.cells();
-        Track here = newTrack();
-        BooleanSupplier isOpen = () -> node.isKnown()
-                && node.track != null
-                && !node.track.isCarriedTo(here)
-                && rangesOf(node, here).full().get(0).holds(0);
-        return node.isKnown() && !isOpen.getAsBoolean() ? Optional.empty() : Optional.of(isOpen);
+    /** Of a branch's condition. Ask once that is known. */
+    public static final class Doubt {
+        private final Lazy<Matrix> node;
+        private final Track here;
+
+        private Doubt(Lazy<Matrix> node, Track here) {
+            this.node = node;
+            this.here = here;
+        }
+
+        /** Whether engines may disagree on it. */
+        public boolean isOpen() {
+            return node.isKnown()
+                    && node.track != null
+                    && (!isCarried() || node.track.tied)
+                    && rangesOf(node, here).full().get(0).holds(0);
+        }
+
+        /** Whether it rests on an earlier turn of its loop. */
+        public boolean isCarried() {
+            return node.track.isCarriedTo(here);
+        }
+    }
+
+    /** Empty if all engines are sure to agree on the condition. */
+    public Optional<Doubt> leavesOpen(Central condition) {
+        Doubt doubt = new Doubt(condition.cells(), newTrack());
+        return doubt.node.isKnown() && !doubt.isOpen() ? Optional.empty() : Optional.of(doubt);
     }
 
     /** For a value that stands in for one that has failed. Running the result fails if rounding decides that it may. */
     public Runnable guardOf(Central condition) {
-        Optional<BooleanSupplier> isOpen = leavesOpen(condition);
+        Optional<Doubt> doubt = leavesOpen(condition);
         return () -> {
-            if (isOpen.isPresent() && isOpen.get().getAsBoolean()) {
+            if (doubt.isPresent() && doubt.get().isOpen()) {
                 throw undecided("whether a value that has failed is needed");
             }
         };

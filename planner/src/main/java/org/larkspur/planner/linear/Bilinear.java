@@ -58,20 +58,26 @@ public final class Bilinear {
             return factors.size() <= 2 && factors.stream().allMatch(RowExpr::variesByRow);
         }
 
-        boolean scalesUpAZero(double[] cells, Part part, Optional<GramTable> table) {
-            double[] lefts = scalesOf(left, !swapped, table);
-            double[] rights = scalesOf(right, swapped, table);
+        boolean scalesUpAZero(double[] cells, Part part) {
+            boolean weighted = Factors.of(needs.key().weight()).stream()
+                    .anyMatch(factor ->
+                            !factor.equals(RowExpr.ONE) && !factor.op().isLogical());
+            double[] lefts = scalesOf(left, weighted);
+            double[] rights = scalesOf(right, weighted);
             return IntStream.range(0, part == Part.WHOLE ? cells.length : left.length)
                     .anyMatch(i -> cells[i % cells.length] == 0
                             && lefts[part == Part.WHOLE ? i / right.length : i] * rights[i % right.length] > 1);
         }
 
-        /** Zero for a constant line without a weight, which meets only a plain sum. */
-        private double[] scalesOf(LinearColumn[] lines, boolean first, Optional<GramTable> table) {
-            double[] levels =
-                    table.map(found -> found.levelsUnderWeight(lines, first)).orElseGet(() -> new double[lines.length]);
-            return IntStream.range(0, lines.length)
-                    .mapToDouble(i -> Math.max(lines[i].slopes(), levels[i]))
+        /**
+         * Zero for a constant line without a weight, which meets only a plain sum. Under a weight a large cell scales a product up
+         * as a coefficient does, and no sum tells how large the cells are that have hardly any weight.
+         */
+        private static double[] scalesOf(LinearColumn[] lines, boolean weighted) {
+            return Arrays.stream(lines)
+                    .mapToDouble(line -> !weighted
+                            ? line.slopes()
+                            : line.slopes() > 0 ? Double.POSITIVE_INFINITY : Math.abs(line.offset()))
                     .toArray();
         }
     }
@@ -219,24 +225,15 @@ public final class Bilinear {
         return shaped(balances);
     }
 
-    /**
-     * Whether a zero in the value may stand for products that underflowed at the sites, while the script scaled them up first.
-     *
-     * @param tables as last given to {@link #evaluate}
-     */
-    public boolean scalesUpAZero(Matrix value, List<GramTable> tables, List<Patch> patches) {
+    /** Whether a zero in the value last evaluated may stand for products that underflowed at the sites, but not in the script. */
+    public boolean scalesUpAZero(Matrix value) {
         double[] cells = value.values();
         if (believedAZero) {
             return true;
         } else if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
             return false;
         }
-        Iterator<GramTable> unpatched = tables.iterator();
-        List<Integer> patched = patches.stream().map(Patch::block).toList();
-        return IntStream.range(0, blocks.size())
-                .anyMatch(b -> blocks.get(b)
-                        .scalesUpAZero(
-                                cells, part, patched.contains(b) ? Optional.empty() : Optional.of(unpatched.next())));
+        return blocks.stream().anyMatch(block -> block.scalesUpAZero(cells, part));
     }
 
     /** The whole product, with NaN in the cells that rest on a withheld one. */
@@ -277,6 +274,11 @@ public final class Bilinear {
                     part != Part.WHOLE,
                     rounding.isExact() ? sink : notingZeros(block, table, sink));
             if (!rounding.isExact()) {
+                table.balancesBetween(
+                        first,
+                        block.second(),
+                        part != Part.WHOLE,
+                        (i, j, size) -> balances[cellOf(block, i, j)] += size);
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
                 rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
@@ -325,7 +327,7 @@ public final class Bilinear {
         };
     }
 
-    /** Sites tell no size for a product that is exactly zero. Its terms may have balanced, so its columns' means stand in. */
+    /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
     private GramTable.CellSink notingZeros(Block block, GramTable table, GramTable.CellSink sink) {
         RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
         RowSizes.Size[] seconds = table.sizesOf(block.second(), false);

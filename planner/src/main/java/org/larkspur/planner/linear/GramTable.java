@@ -17,6 +17,7 @@ public final class GramTable {
 
     private final double[] cells;
     private final Optional<Matrix> balances;
+    private final BalancedCells balanced;
     private final int width;
     private final Axis left;
     private final Axis right;
@@ -34,6 +35,7 @@ public final class GramTable {
         this.left = Axis.of(coverage.left(), table.leftPivot());
         this.right = Axis.of(coverage.right(), table.rightPivot());
         this.symmetric = coverage.key().left().equals(coverage.key().right());
+        this.balanced = new BalancedCells(table.cells(), balances, symmetric);
         this.weighted = !coverage.key().weight().equals(RowExpr.ONE);
     }
 
@@ -96,7 +98,53 @@ public final class GramTable {
                 double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
                         + ownTerms * (Math.abs(totals[j]) + norms[j]);
                 boolean fractional = ownFractions || fractions[j];
-                sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots, fractional);
+                double value = dot(second[j], offsets[j], sums);
+                pivots +=
+                        value == 0 && line.slopes() != 0 && second[j].slopes() != 0 ? roundedTerms(line, second[j]) : 0;
+                sink.add(i, j, value, Double.isNaN(pivots) ? 0 : pivots, fractional);
+            }
+        }
+    }
+
+    /**
+     * The size of the terms with fractions that two lines take from the table. They may cancel to exactly zero in a perturbed run
+     * too. Two levels of one column have no such terms, and keep their true zero.
+     */
+    private double roundedTerms(LinearColumn one, LinearColumn other) {
+        double size = 0;
+        for (int e = 0; e < one.index().length; e++) {
+            int row = left.position[one.index()[e]] * width;
+            for (int f = 0; f < other.index().length; f++) {
+                double term = one.coef()[e] * other.coef()[f] * cells[row + right.position[other.index()[f]]];
+                size += Double.isFinite(term) && term != Math.rint(term) ? Math.abs(term) : 0;
+            }
+        }
+        return size;
+    }
+
+    interface SizeSink {
+        void add(int first, int second, double size);
+    }
+
+    /** For each first line and each second line, or only those that face: the size of the whole terms that balance between them. */
+    void balancesBetween(LinearColumn[] first, LinearColumn[] second, boolean diagonal, SizeSink sink) {
+        if (symmetric && second.length < first.length) {
+            balancesBetween(second, first, diagonal, (j, i, size) -> sink.add(i, j, size));
+            return;
+        }
+        double[] sizes = new double[width];
+        for (int i = 0; i < first.length && !balanced.isEmpty(); i++) {
+            Arrays.fill(sizes, 0);
+            for (int e = 0; e < first[i].index().length; e++) {
+                balanced.addRow(left.position[first[i].index()[e]], first[i].coef()[e], sizes);
+            }
+            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
+                double size = 0;
+                for (int e = 0; e < second[j].index().length; e++) {
+                    size += Math.abs(second[j].coef()[e])
+                            * sizes[right.position[second[j].index()[e]]];
+                }
+                sink.add(i, j, Double.isFinite(size) ? size : 0);
             }
         }
     }
@@ -142,16 +190,6 @@ public final class GramTable {
         return Arrays.stream(one.index())
                 .allMatch(row -> Arrays.stream(other.index())
                         .allMatch(col -> cells[left.position[row] * width + right.position[col]] == 0));
-    }
-
-    /** Under a weight a site multiplies three factors in its own order, so a large column scales a product up as a coefficient does. */
-    double[] levelsUnderWeight(LinearColumn[] lines, boolean first) {
-        return weighted
-                ? Arrays.stream(sizesOf(lines, first))
-                        .mapToDouble(RowSizes.Size::added)
-                        .map(level -> Double.isFinite(level) ? level : 0)
-                        .toArray()
-                : new double[lines.length];
     }
 
     /** @param first whether the lines are over the table's left atom */

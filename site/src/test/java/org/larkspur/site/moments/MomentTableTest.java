@@ -105,6 +105,21 @@ class MomentTableTest {
         }
     }
 
+    /** Neither column's own sum has cancelled. */
+    @Test
+    void aZeroTellsItsSizeIfAColumnsCellsDwarfItsMean() {
+        IntToDoubleFunction large = row -> row < 40 || row % 4 < 2 ? 1e10 : -1e10;
+        IntToDoubleFunction signs = row -> row < 40 ? 0 : row < 80 || row % 2 == 0 ? 1 : -1;
+        try (var site = new MomentSite(folder, columns(ROWS, large, signs))) {
+            MomentTable table = site.table(
+                    new Fragment.Moments(ALL, site.x().column(0), site.x().column(1), RowExpr.ONE));
+
+            assertThat(table.cells().get(0, 0)).isZero();
+            double[] sizes = table.sizes().orElseThrow().values();
+            assertThat(sizes[0] * sizes[2] / (1e10 * Math.sqrt(ROWS))).isBetween(0.5, 2.0);
+        }
+    }
+
     @Test
     void aFaultyColumnIsWithheldWholeAndAlone() {
         MomentTable table = gramOf(columns(

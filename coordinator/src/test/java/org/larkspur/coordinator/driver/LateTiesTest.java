@@ -1,0 +1,111 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.ErrorCode;
+
+/** Ties that show only late in a loop, on many other arms at once, in the sign of a zero, or in a product that came out whole. */
+class LateTiesTest {
+    /** The value {@code d} is zero but for rounding, and no perturbed run is likely to make it {@code tie}. */
+    private static final String OPENING = """
+            X = read('X'); x = X[, 1]; p = exp(X[, 2]); tiny = X[, 3]
+            d = mean(p * 7) / mean(p) / 7 - 1; tie = 11 * 2 ^ (-52)
+            """;
+
+    private final Random random = new Random(5);
+    private final MemoryConsortium consortium = new MemoryConsortium()
+            .atLenders(
+                    "X",
+                    table(3, (row, col) -> col < 2 ? random.nextGaussian() : row % 50 == 20 ? Math.nextUp(0.5) : 0.5));
+    private final Scripts scripts = new Scripts(consortium, OPENING);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "e = 1; B = 1; for (i in 1:4) { e = e - (d + 1) / 4; if (e == 5 * tie) B = 2 }",
+                "e = 1; B = 1; for (i in 1:9) { if (e == 5 * tie) B = 2; e = e - (d + 1) / 4 }",
+                "e = 1; B = 1; while (e != 5 * tie & B < 9) { e = e - (d + 1) / 4; B = B + 1 }",
+                "e = 1; B = 1; for (i in 1:9) { e = e - (d + 1) / 4; if (e > 4 * tie & e < 5 * tie) B = 2 }",
+                "e = 1; B = 1; done = FALSE; while (!done) { e = e - (d + 1) / 4; B = B + 1; done = B > 8 | e == 5 * tie }",
+                "e = 1; B = 1; for (i in 1:200) { e = e * (d + 1) / e; if (e == 1 + tie) B = i }"
+            })
+    void aTieInACarriedBranchIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 1; for (i in 1:9) B = B + mean(p * (B * (d + i - 9) * p / p != B * tie))",
+                "B = 1; for (i in 1:30) { z = B * (d + (i - 17)) * p / p; B = B + mean(p * (z > B * tie & z < 2 * B * tie)) + 1 }",
+                "B = 0; for (i in 1:520) B = B + mean(p * (d + (i - 520) * p / p != tie))"
+            })
+    void aTieInTheRowsOfOneLateTurnIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "k = 0; for (i in 1:12) if (d == tie) k = k + 1; B = 1 + (k == 12)",
+                "k = 0; for (i in 1:12) if (d == tie) k = k + 1; k = k == 7; B = 1 + k",
+                "k = 0; for (i in 1:12) if (d == tie) k = k + 1; B = 1 + mean(p * k * (k - 1) * (k - 2) * (k - 3))",
+                "k = 0; B = 1; for (i in 1:12) if (d == tie) { k = k + 1; if (k == 12) B = 2 }"
+            })
+    void aResultThatNeedsManyOtherArmsIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = 2 + atan(1 / (0 * (d - tie)))",
+                "B = 2 + atan(1 / (3 * round(d - tie)))",
+                "v = matrix('0 1', 2, 1) * (d - tie); B = 2 + atan(as.scalar(v[1, 1]) ^ (-1))"
+            })
+    void theSignOfAZeroThatAllTheRunsAgreeOnIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @Test
+    void aWholeProductThatIsMagnifiedIsRefused() {
+        assertRefused("B = 2 + 1e7 * (t(tiny) %*% (tiny > 0) - nrow(X) / 2)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = t(colMeans(abs(X))); for (i in 1:300) { B = B / sum(B); if (sum(B) != 1) B = B / sum(B) }",
+                "B = mean(p); gap = 1; while (gap > 1e-13) { old = B; B = (B + sd(p) / B) / 2; gap = abs(B - old) }",
+                "B = 1; gap = 1; while (gap > 1e-13) { old = B; B = mean(atan(B + x)) + 1; gap = abs(B - old) }",
+                "B = matrix(0.1, 3, 1); y = sign(x + p - 1.5)"
+                        + "; for (i in 1:40) B = 0.9 * B + t(X) %*% (y * (y * (X %*% B) < 1)) / nrow(X) / i",
+                "k = 0; for (i in 1:4) if (d == tie) k = k + 1; B = 1 + (k == 5)",
+                "B = 2 + atan(1 / abs(0 * (d - tie))) + atan(1 / (0 * mean(p)))",
+                "B = 2 + 1e7 * (t(round(x)) %*% (x > 0) - sum(round(x) * (x > 0)))"
+            })
+    void whatRoundingDoesNotDecideIsReturned(String script) throws InterruptedException {
+        scripts.assertRight(script);
+    }
+
+    @Test
+    void aRecipeThatTheSitesDoNotCheckGetsTheThoroughCheck() throws InterruptedException {
+        String script = "B = mean(log(p + mean(p)))";
+        scripts.assertRight(script);
+        int trips = consortium.roundTrips;
+
+        consortium.admitsRangeChecks = false;
+        scripts.assertRight(script);
+
+        assertThat(consortium.roundTrips).isGreaterThan(trips);
+    }
+
+    private void assertRefused(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+}
