@@ -7,7 +7,7 @@
 | `FuseProducts` moved products past another term | `p = start + X %*% a + X %*% b`, then `tanh(finish - p)`, with times near 1.7e9 | 4.9e-6, and 3.0e-4 with a scale | deleted, except past a zero |
 | `MoveWeights` took a weight out of a score | `(K * c) %*% w > 0.9` with one cell set in each row | 0.33 | the tie probe and the thorough check treat it as they treat fusion |
 | `HoistGram` sorted a weight's factors | `t(X * a * b * c) %*% X`, where `a * b` underflows and `c` is huge | not zero, where the script has zero | a premise, for three factors or more |
-| The first two, and a repeated column, change the sign of a zero | `1 / ((X * y) %*% w) > 0` | 0.41 | **none**: it is listed in [rewrites.md](../docs/rewrites.md#what-is-not-guarded) |
+| The first two, and a repeated column, change the sign of a zero | `1 / ((X * y) %*% w) > 0` | 0.41 | **none**: it was listed in [rewrites.md](../docs/rewrites.md) |
 
 ## Options
 

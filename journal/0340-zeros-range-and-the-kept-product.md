@@ -39,4 +39,4 @@ The losers were rejected by argument, and not built.
 in a recipe, so it does.
 
 **Found sound:** pivots in panels and tables, folded shifts, derived tables, the kernels' padding, `SeparateSites`, speculation, and the keys of the caches.
-What is left is in [rewrites.md](../docs/rewrites.md#what-is-not-guarded).
+What was left is mended in [1094](1094-columns-that-their-means-hide.md).

@@ -13,5 +13,5 @@ is now a side of a table and not its weight, so that the table tells those sizes
 
 **Cost.** Such scripts are refused, even where the rows are whole numbers and were not rounded. An approval of a covariance or a weighted sum with a score across sites must be renewed.
 
-**What remains.** [A huge term whose sum is exactly zero](../docs/rewrites.md#what-is-not-guarded). Disturbing such a sum would refuse every exact balance
+**What remains.** [A huge term whose sum is exactly zero](1094-columns-that-their-means-hide.md). Disturbing such a sum would refuse every exact balance
 of debits and credits. Its test is expected to fail.

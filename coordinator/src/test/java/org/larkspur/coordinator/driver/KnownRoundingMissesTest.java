@@ -11,13 +11,20 @@ import org.larkspur.testing.KnownIssue;
 class KnownRoundingMissesTest {
     /** The value {@code d} is zero but for rounding, and no perturbed run is likely to make it {@code tie}. */
     private static final String OPENING = """
-            X = read('X'); x = X[, 1]; p = exp(X[, 2])
+            X = read('X'); x = X[, 1]; p = exp(X[, 2]); tiny = X[, 3]
             d = mean(p * 7) / mean(p) / 7 - 1; tie = 11 * 2 ^ (-52)
             """;
 
     private final Random random = new Random(5);
-    private final Scripts scripts =
-            new Scripts(new MemoryConsortium().atLenders("X", table(2, (_, _) -> random.nextGaussian())), OPENING);
+    private final Scripts scripts = new Scripts(
+            new MemoryConsortium()
+                    .atLenders(
+                            "X",
+                            table(
+                                    3,
+                                    (row, col) ->
+                                            col < 2 ? random.nextGaussian() : row % 50 == 20 ? Math.nextUp(0.5) : 0.5)),
+            OPENING);
 
     /** Adding from left to right moves the sum by 1.9e-12 of itself, and the result by 1.9e-9. */
     @Test
@@ -39,8 +46,7 @@ class KnownRoundingMissesTest {
     @Test
     @KnownIssue("R7: a tie on which a loop converges is left to the perturbed runs")
     void aTieThatALoopClosesInOnIsRefused() {
-        assertRefused(
-                "B = 1; e = 1; for (i in 1:30) { e = (d + 1) + (e - 2) / 8 - 0.875 + 1 / 8; if (e == 2 / 7 + 5 * tie) B = 2 }");
+        assertRefused("B = 1; e = 0; for (i in 1:70) { e = (e + d + 1) / 2; if (e == 1 + tie) B = 2 }");
     }
 
     @Test
@@ -53,6 +59,13 @@ class KnownRoundingMissesTest {
     @KnownIssue("R7: a range in the rows does not tell 0 from -0")
     void theSignOfAZeroInTheRowsIsRefused() {
         assertRefused("B = 2 + mean(atan(1 / (0 * (p * (d - tie)))))");
+    }
+
+    @Test
+    @KnownIssue("R7: a cell of a product of two matrices that is whole at every site is taken for exact")
+    void aWholeTableThatIsMagnifiedIsRefused() {
+        assertRefused(
+                "G = t(cbind(tiny, 2 * tiny)) %*% cbind(tiny > 0, tiny > 1); B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)");
     }
 
     @Test
