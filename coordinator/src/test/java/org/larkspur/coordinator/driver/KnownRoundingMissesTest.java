@@ -46,7 +46,7 @@ class KnownRoundingMissesTest {
     @Test
     @KnownIssue("R7: a tie on which a loop converges is left to the perturbed runs")
     void aTieThatALoopClosesInOnIsRefused() {
-        assertRefused("B = 1; e = 0; for (i in 1:70) { e = (e + d + 1) / 2; if (e == 1 + tie) B = 2 }");
+        assertRefused("B = 1; e = 0; for (i in 1:70) { e = (e + d + 1) / 2; if (e - 1 == 3 * tie) B = 2 }");
     }
 
     @Test
