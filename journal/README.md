@@ -450,6 +450,12 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1071](1071-a-product-that-cancelled-alike-in-two-runs.md) | A product from X'X cancelled to the same bits in two runs (R7) |
 | [1072](1072-round-results-that-were-rounded.md) | Round results that had been rounded (R7) |
 | [1073](1073-campaigns-against-the-proof.md) | Campaigns against the proof (R7) |
+| [1090](1090-ties-in-carried-branches.md) | A tie in a branch on a value that its loop carries (R7) |
+| [1091](1091-ties-in-the-rows-of-a-late-turn.md) | A tie in the rows of one late turn (R7) |
+| [1092](1092-what-was-left-unchecked.md) | Paths, zeros and recipes that were left unchecked (R7) |
+| [1093](1093-zeros-and-wholes-that-passed-for-exact.md) | A zero from X'X and a whole product passed for exact (R7) |
+| [1094](1094-columns-that-their-means-hide.md) | Two guards judged a column by its mean (R9, R10) |
+| [1095](1095-a-bound-that-may-be-zero.md) | A bound of `rand` or `seq` that may be zero was refused (R7) |
 | [1110](1110-a-stalled-leader-falls-silent-at-once.md) | H6: a stalled leader falls silent at once |
 | [1111](1111-ledgers-that-differ-share-their-results.md) | L1: ledgers that differ give each other their results |
 | [1112](1112-an-overdraft-that-was-not-needed.md) | H18: an overdraft that the heap did not need |
