@@ -6,7 +6,7 @@ import math
 import os
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from importlib import resources
 from pathlib import Path
 from typing import Any, ClassVar, Self
@@ -17,7 +17,7 @@ from . import _arguments, _dml, _encoders, errors
 from ._classing import Label
 from ._coding import coded_columns
 from ._encoders import Encoder, Numeric
-from ._labels import Matrix, table
+from ._labels import Matrix, labelled
 from ._preparation import Preparation
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot
@@ -28,6 +28,9 @@ from .job import Result
 
 READS = re.compile(r"^X = read\(\$X\)\n(y = read\(\$Y\)\n)?(weight = 1\noffset = 0\nwidths = .*\n)?", re.MULTILINE)
 FORMAT = 1
+
+ROUNDING = 1e-12
+"""A column whose variance is less may have only one value, and rounding in its mean."""
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -53,9 +56,7 @@ class Estimator(Preparation):
     def preprocess(self, X: Any) -> Any:
         """The features that the model makes of one's own raw rows."""
         features = self._features(X)
-        return table(
-            dict(zip(self.feature_names_, features.T)), X.index if hasattr(X, "iloc") else range(len(features))
-        )
+        return labelled(features, X.index if hasattr(X, "iloc") else range(len(features)), list(self.feature_names_))
 
     @property
     def transforms_(self) -> dict[str, str]:
@@ -93,11 +94,13 @@ class Estimator(Preparation):
         """The only one of its call, since it has a snapshot of its own."""
         return Survey(self._snapshot(), dataset, where)
 
-    def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
-        """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
+    def _forget_fit(self) -> None:
         for name in [name for name in vars(self) if name.endswith("_")]:
             delattr(self, name)
         self._offsets: list[Encoder] = []
+
+    def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
+        """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
         encoders = survey.run(together(self._learn(survey, variable, label) for variable in variables))
         if blank := [encoder for encoder in encoders if not encoder.features]:
             problem = f"{_names(blank)} cannot be used: no value is present, or all had to be merged into one bin"
@@ -106,7 +109,9 @@ class Estimator(Preparation):
                 raise errors.TooFewRows(problem, remedy)
             _arguments.warn(f"left out of the model: {problem}")
         encoders = [encoder for encoder in encoders if encoder.features]
-        spreads = survey.answer([optional(f"sum(colVars({_fitting_dml(survey.selection, e)}))") for e in encoders])
+        blocks = [_fitting_dml(survey.selection, encoder) for encoder in encoders]
+        spreads = survey.answer([optional(f"sum(colVars({block}))") for block in blocks])
+        encoders = survey.run(together(map(_noting_constant, encoders, blocks, spreads)))
         if refused := [encoder for encoder, spread in zip(encoders, spreads) if not np.isfinite(spread)]:
             require_finite(survey, refused)
             problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
@@ -222,6 +227,14 @@ def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
 
 
+def _noting_constant(encoder: Encoder, block: str, variance: Matrix) -> Task[Encoder]:
+    if isinstance(encoder, Numeric) and not encoder.indicator and variance < ROUNDING:
+        [mean] = yield from ask(optional(f"mean({block})"))
+        if math.sqrt(abs(variance.item())) < 1e-14 * abs(mean):
+            return replace(encoder, constant=float(mean))
+    return encoder
+
+
 def require_finite(survey: Survey, encoders: list[Encoder]) -> None:
     """As scikit-learn does. Only a stored column can fail this, since an infinite result counts as missing."""
     selection = survey.selection
@@ -264,11 +277,11 @@ def _to_json(value: Any) -> Any:
             return _to_json(value.item())
         case float() if not math.isfinite(value):
             return {"float": str(value)}
-        case Mapping() if not all(isinstance(key, str) for key in value):
+        case Mapping() if not all(isinstance(key, str) and key not in ("array", "float", "pairs") for key in value):
             return {"pairs": _to_json(list(value.items()))}
         case Mapping():
             return {key: _to_json(item) for key, item in value.items()}
-        case list() | tuple():
+        case list() | tuple() | range():
             return [_to_json(item) for item in value]
     return value
 

@@ -43,6 +43,12 @@ class PooledRunTest {
     }
 
     @Test
+    void aWholeArgumentThatADoubleCannotHoldIsRefusedHoweverManyItsDigits() throws IOException {
+        run("print($id)", "id=9007199254740993").failed(Exit.BAD_SCRIPT, "whole number");
+        run("print($id)", "id=1234567890123456789").failed(Exit.BAD_SCRIPT, "whole number");
+    }
+
+    @Test
     void anOutputsNameCannotChooseItsFolder() throws IOException {
         run(COPY, "X=loans", "by=1", "B=../escaped").succeeded();
         assertThat(scratch.resolve("escaped.csv")).doesNotExist();

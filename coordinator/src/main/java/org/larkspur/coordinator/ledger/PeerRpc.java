@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -42,18 +43,24 @@ final class PeerRpc implements RaftServerRpc {
     private final RecoveryGuard recoveryGuard;
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
+    private final ResultTransfer results;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
-    private volatile boolean silent;
+    private final BooleanSupplier silent;
 
+    /** @param silent while it holds, every call to a peer fails, as if the links were cut */
     PeerRpc(
             RaftServer server,
             Map<String, PeerClient> clients,
             Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
             LedgerMachine machine,
-            LedgerFolder folder) {
+            LedgerFolder folder,
+            ResultTransfer results,
+            BooleanSupplier silent) {
+        this.results = results;
+        this.silent = silent;
         this.server = server;
         this.clients = clients;
         this.peerMarks = peerMarks;
@@ -69,11 +76,6 @@ final class PeerRpc implements RaftServerRpc {
     /** How many batches of entries and chunks of snapshots followers have taken. */
     long deliveries() {
         return deliveries.get();
-    }
-
-    /** From now on every call to a peer fails, as if the links were cut. */
-    void fallSilent() {
-        silent = true;
     }
 
     void delivered() {
@@ -126,7 +128,9 @@ final class PeerRpc implements RaftServerRpc {
             case REPORT ->
                 reportFor(new String(request, StandardCharsets.UTF_8)).encode();
             case PIECE -> Scrubber.readForPeer(machine, request);
-            case DIGEST -> StateComparison.answer(machine, recoveryGuard);
+            case DIGEST -> StateComparison.answer(machine, recoveryGuard.isOver() && !silent.getAsBoolean());
+            case OFFER -> results.answerOffers(request);
+            case RESTORE -> results.answerRestore(request);
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();
@@ -161,7 +165,7 @@ final class PeerRpc implements RaftServerRpc {
     }
 
     private PeerClient clientOf(RaftRpcRequestProto envelope) throws IOException {
-        if (silent) {
+        if (silent.getAsBoolean()) {
             throw new IOException("this coordinator is stopping");
         }
         return clients.get(envelope.getReplyId().toStringUtf8());
