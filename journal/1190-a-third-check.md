@@ -3,7 +3,7 @@
 The independent checker repeated [the first check](0780-a-check-after-the-first-fixes.md) at `205cf4db`, with the faults that [the second](1000-a-second-check.md) did not reach.
 Every node was its own process. It recorded all requests, replies, faults and boundary logs, and then judged that record against the promises, with NumPy on the pooled rows as the oracle.
 Unless its options say otherwise, a run had three lenders, a partner, three coordinators, 12,000 rows, 80 ms links, 12 analysts with long jobs and one short job a second. Each published under load, and ended by
-killing every node and reading every job again. Run 9001 had six cores to itself. After it three clusters shared them, and kept them full, so restarts were slow and fewer faults fell in a run than usual. No run was repeated.
+killing every node and reading every job again. Runs 9001 and 9012 had no other cluster on their six cores. Otherwise up to three clusters shared them, and kept them full, so restarts were slow and fewer faults fell in a run than usual. No run was repeated.
 
 No answer was wrong, and no job, result or log line was lost. One new bug was found, which costs availability. [The verdicts](../docs/verification.md#the-verdicts) rest on these runs, on CI, and on the bugs that other readers found in the same commit.
 
@@ -22,6 +22,7 @@ The command is the checker's, `promise_check.py PLAN OPTIONS --seed SEED`. It is
 | 9009 | `chaos --approved --analysts 20` | 10, mixed | 109 | 72, 3.4e-15 | **failed**: 17 of 32 scripts could not be approved |
 | 9010 | `chaos --coordinators 1 --analysts 20` | 8, mixed | 116 | 86, 3.1e-15 | held |
 | 9011 | `flap --analysts 16` | A lender is cut off for 100 s, twice, with a second between | 259 | 168, 3.3e-15 | held |
+| 9012 | `masked`* `--analysts 8 --short-rate 1.5 --seconds 60`, later, with the code of `714dd889` | 10, mixed, with masked joins in the load | 103 | 78, 3.3e-15 | held |
 | 9013 | `outage --forge --analysts 16` | A partner is cut off for 145 s, and the leader is killed | 251 | 142, 2.7e-14 | held; 12 of 12 doctored records were caught |
 | 9014 | `full`* | A real file system under `state_dir` fills: at sites, at the leader, at both followers during an election, and at all coordinators | 143 | 100, 1.1e-14 | held |
 | 9015 | `crowd --mix memory --analysts 200 --cols 700 --rows 6000 --seconds 45 --turns 60 --short-rate 2` | None | 338 | 291, 3.9e-15 | held; the fullest site had 964 MiB |
@@ -47,5 +48,5 @@ Those scripts were left out of the load, and nothing else was violated. Run 9017
 
 ## Not reached
 
-Masked joins (seed 9012 was set aside for them), workers, archives, stalled disks, changes of policy, a follower that is far behind, and a recount of releases. The plans `sites` and `leaders` were not run, nor were the
+Workers, archives, stalled disks, changes of policy, a follower that is far behind, and a recount of releases. The plans `sites` and `leaders` were not run, nor were the
 reproductions of the single bugs or this repository's own checker.
