@@ -484,5 +484,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1176](1176-why-close-calls-stay-unpriced.md) | Why the copies after a close call stay unpriced |
 | [1177](1177-leads-across-sites.md) | The leads across sites that nobody had run |
 | [1178](1178-a-partners-weight-beside-the-label.md) | A partner's weight beside the lenders' label |
+| [1190](1190-a-third-check.md) | A third check |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
 | [1201](1201-a-refusal-that-no-repeat-was-given.md) | A refusal that no repeat was given (P3, H19) |
