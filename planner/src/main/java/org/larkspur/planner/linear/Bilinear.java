@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -284,11 +285,13 @@ public final class Bilinear {
         double[] inexact = new double[cells.length];
         balances = new double[cells.length];
         believedAZero = false;
-        List<ExactZeros.Zero> found = new ArrayList<>();
+        Map<LinePair, ExactZeros.Zero> found = new LinkedHashMap<>();
+        Map<LinePair, Double> spreadsOfZeros = new HashMap<>();
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
+            int number = b;
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
@@ -307,13 +310,16 @@ public final class Bilinear {
                     block.second(),
                     part != Part.WHOLE,
                     !rounding.isExact(),
-                    notesZeros ? notingZeros(block, table, sink, found) : sink);
+                    notesZeros ? notingZeros(number, table, sink, found) : sink);
             if (!rounding.isExact()) {
-                table.balancesBetween(
-                        first,
-                        block.second(),
-                        part != Part.WHOLE,
-                        (i, j, size) -> balances[cellOf(block, i, j)] += size);
+                table.balancesBetween(first, block.second(), part != Part.WHOLE, (i, j, size) -> {
+                    LinePair pair = new LinePair(number, i, j);
+                    if (size > 0 && found.containsKey(pair)) {
+                        spreadsOfZeros.put(pair, size);
+                    } else {
+                        balances[cellOf(block, i, j)] += size;
+                    }
+                });
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
                 rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
@@ -332,11 +338,11 @@ public final class Bilinear {
             }
         }
         zeros = new ExactZeros(canBeCounted);
-        for (ExactZeros.Zero zero : found) {
+        found.forEach((pair, zero) -> {
             if (!zeros.takesForDisjoint(zero, cells[zero.cell()]) && !rounding.isExact()) {
-                balances[zero.cell()] += zero.size();
+                balances[zero.cell()] += zero.size() + spreadsOfZeros.getOrDefault(pair, 0.0);
             }
-        }
+        });
         double[] lefts = leftSizes.ofEachColumn();
         double[] rights = rightSizes.ofEachColumn();
         for (int i = 0; i < cells.length; i++) {
@@ -360,6 +366,9 @@ public final class Bilinear {
         return cells;
     }
 
+    /** A line of each side of a block. */
+    private record LinePair(int block, int first, int second) {}
+
     private int cellOf(Block block, int first, int second) {
         return switch (part) {
             case WHOLE -> block.swapped ? second * rightCols + first : first * rightCols + second;
@@ -370,14 +379,17 @@ public final class Bilinear {
 
     /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
     private GramTable.CellSink notingZeros(
-            Block block, GramTable table, GramTable.CellSink sink, List<ExactZeros.Zero> found) {
+            int number, GramTable table, GramTable.CellSink sink, Map<LinePair, ExactZeros.Zero> found) {
+        Block block = blocks.get(number);
         RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
         RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
         return (i, j, value, pivots, fractional) -> {
             double size = value == 0 ? firsts[i].added() * seconds[j].added() * table.rootOfWeight() : 0;
             if (size > 0 && Double.isFinite(size)) {
-                found.add(new ExactZeros.Zero(
-                        block.needs, block.first()[i], block.second()[j], cellOf(block, i, j), size));
+                found.put(
+                        new LinePair(number, i, j),
+                        new ExactZeros.Zero(
+                                block.needs, block.first()[i], block.second()[j], cellOf(block, i, j), size));
             }
             sink.add(i, j, value, pivots, fractional);
         };
