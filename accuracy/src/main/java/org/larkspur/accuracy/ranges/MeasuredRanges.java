@@ -129,10 +129,11 @@ public final class MeasuredRanges implements RangeObserver {
         Matrix allowance = allowance(entry, answer, kinked);
         Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
-        Optional<RangeCheck> check = recipe.filter(found -> !late || (!settled && Hazard.jumps(found)));
+        boolean nearPole = place.restsOnLoop() && !settled && recipe.filter(Poles::mayBeMetIn).isPresent();
+        Optional<RangeCheck> check = recipe.filter(found -> !late || nearPole || (!settled && Hazard.jumps(found)));
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
                 ? Hazard.SMOOTH
-                : turns.isFirst() && wanted.size() < FEW_CHECKS ? Hazard.CURVE : Hazard.CLAMP;
+                : nearPole || (turns.isFirst() && wanted.size() < FEW_CHECKS) ? Hazard.CURVE : Hazard.CLAMP;
         if (check.isPresent() && !mayTrust(check.get(), place, mildestChecked)) {
             return RangedMatrix.anything(answer);
         }
@@ -141,6 +142,7 @@ public final class MeasuredRanges implements RangeObserver {
         Optional<Matrix> doubts = late ? Optional.empty() : doubts(aggregate, entry, place);
         boolean squares = Squares.areSummedBy(aggregate);
         boolean gram = Squares.areOnTheDiagonalOf(aggregate);
+        Optional<RangeCheck> onWholeSums = check.filter(this::restsOnUnconfirmedKink);
         RangedMatrix.Builder ranges = new RangedMatrix.Builder(answer);
         for (int cell = 0; cell < answer.values().length; cell++) {
             double value = answer.values()[cell];
@@ -158,6 +160,10 @@ public final class MeasuredRanges implements RangeObserver {
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
                 double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
                 double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
+                if (value == 0 && radius == 0 && onWholeSums.isPresent()) {
+                    double reach = WholeSums.reachInto(onWholeSums.get(), cell);
+                    kink += neverNegative ? reach * reach : reach;
+                }
                 ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));
                 kink += doubted && assumptions.kinksWholeSums() ? radius : 0;
                 ranges.kink(cell, new Range(Math.max(least, value - kink), value + kink));
@@ -166,6 +172,14 @@ public final class MeasuredRanges implements RangeObserver {
         RangedMatrix measured = ranges.build();
         turns.note(measured);
         return broadcasts.traced(aggregate, measured);
+    }
+
+    /** No run has moved a whole sum, so none has moved what is computed from it, such as the spread about its mean. */
+    private boolean restsOnUnconfirmedKink(RangeCheck check) {
+        return assumptions.kinksWholeSums()
+                && check.steps().stream().anyMatch(RangeCheck.Step::hasKink)
+                && !Hazard.jumps(check)
+                && findings.apply(check.lineage()) == Finding.UNKNOWN;
     }
 
     /** Zero in each whole cell that is not to be taken for exact. */

@@ -1,6 +1,7 @@
 package org.larkspur.accuracy.ranges;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -10,6 +11,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ranges.Range;
 
 /**
  * A sum that is whole at every site is moved by no perturbed run. Yet its terms may be stored fractions, such as 0.1 in 400
@@ -17,6 +19,7 @@ import org.larkspur.kernels.dense.Cellwise;
  */
 final class WholeSums {
     private static final int DEPTH = 5;
+    private static final int MOST_CELLS_OF_A_TABLE = 256;
 
     private WholeSums() {}
 
@@ -32,11 +35,24 @@ final class WholeSums {
         });
     }
 
-    /** A count is never in doubt. Nor is a table, whose check would take too long. */
+    /** How far the kinks of a recipe's broadcast values move a row's term. A value with a cell for each column gives its own. */
+    static double reachInto(RangeCheck check, int cell) {
+        int cols = check.fragment().resultCols();
+        return check.steps().stream()
+                .filter(RangeCheck.Step::hasKink)
+                .map(RangeCheck.Step::ends)
+                .flatMapToDouble(ends -> IntStream.range(0, ends.cols())
+                        .filter(col -> ends.cols() != cols || col == cell % cols)
+                        .mapToDouble(col -> new Range(ends.get(2, col), ends.get(3, col)).width()))
+                .max()
+                .orElse(0);
+    }
+
+    /** A count is never in doubt. Nor is a large table, whose check would take too long. */
     static boolean areInDoubt(Fragment aggregate, AggregateHistory.Entry entry) {
         Matrix answer = entry.answer();
         return !(aggregate instanceof Fragment.Extremes)
-                && (answer.rows() == 1 || answer.cols() == 1)
+                && (answer.rows() == 1 || answer.cols() == 1 || answer.values().length <= MOST_CELLS_OF_A_TABLE)
                 && Arrays.stream(allowance(answer, entry).values()).anyMatch(cell -> cell == 0)
                 && !aggregate.operands().stream().allMatch(operand -> isWhole(operand, DEPTH));
     }

@@ -104,6 +104,9 @@ class FalseProofsTest {
     @ValueSource(
             strings = {
                 "B = 1 + is.nan(NaN ^ d)",
+                "B = 1 + is.nan(matrix('1 NaN', 2, 1) ^ v)",
+                "B = 1 + is.nan(matrix('1 Inf', 2, 1) * v)",
+                "B = 1 + is.nan(ifelse(v, NaN, 1))",
                 "B = mean(p + is.nan((p * NaN) ^ d))",
                 "B = 1 + is.nan(t(v) %*% matrix('Inf 1', 2, 1))",
                 "B = mean(p + is.nan(cbind(p * d, g) %*% matrix('Inf 1', 2, 1)))"

@@ -50,22 +50,53 @@ class KnownRoundingMissesTest {
     }
 
     @Test
-    @KnownIssue("R7: the sites check only the jumps of a loop's late turns")
-    void aPoleInTheRowsOfOneLateTurnIsRefused() {
-        assertRefused("B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (d - tie + (i - 9)) * p))");
+    @KnownIssue("R7: an index that a loop carries is checked only if a comparison has tied")
+    void aTieInACarriedIndexIsRefused() {
+        assertRefused("""
+                v = matrix('1 2 3', 3, 1); e = 1; B = 1
+                for (i in 1:4) { e = e - (d + 1) / 4; B = B + as.scalar(v[1 + ceil(abs(e - 5 * tie)), 1]) }
+                """);
     }
 
     @Test
-    @KnownIssue("R7: a range in the rows does not tell 0 from -0")
-    void theSignOfAZeroInTheRowsIsRefused() {
-        assertRefused("B = 2 + mean(atan(1 / (0 * (p * (d - tie)))))");
+    @KnownIssue("R7: the other arm is followed in only eight of the turns that tie")
+    void oneTiedTurnAmongManyIsRefused() {
+        assertRefused("""
+                e = 1; B = 1; for (i in 1:20) { e = e * (d + 1) / e; if (e - 1 == 5 * tie) B = B + (i == 3) }
+                """);
     }
 
     @Test
-    @KnownIssue("R7: a cell of a product of two matrices that is whole at every site is taken for exact")
-    void aWholeTableThatIsMagnifiedIsRefused() {
-        assertRefused(
-                "G = t(cbind(tiny, 2 * tiny)) %*% cbind(tiny > 0, tiny > 1); B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)");
+    @KnownIssue("R7: what the other arms change only inside themselves is not compared")
+    void aValueThatOnlyTheOtherArmsUseIsFollowed() {
+        assertRefused("""
+                k = 0; B = 1; for (i in 1:12) if (d == tie) { k = k + 1; if (k == 7) B = 2; if (k == 8) B = 1 }
+                """);
+    }
+
+    @Test
+    @KnownIssue("R7: the sites do not check the clamps of a loop's late turns")
+    void aClampInTheRowsOfOneLateTurnIsRefused() {
+        assertRefused("""
+                B = 1; for (i in 1:9) B = B + 1e12 * mean(max(B * p * (d - 2 * tie + (i - 9)), 0)) + mean(p)
+                """);
+    }
+
+    @Test
+    @KnownIssue("R7: in a late turn, a difference from an exponential is not taken to cancel")
+    void aPoleBehindAnExponentialInOneLateTurnIsRefused() {
+        assertRefused("""
+                B = 1; for (i in 1:9) B = B + mean(p + 0 / (exp(B * (d + (i - 9)) / 100 * p / p) - exp(B * tie / 10)))
+                """);
+    }
+
+    @Test
+    @KnownIssue("R7: a cell of a large product of two matrices that is whole at every site is taken for exact")
+    void aLargeWholeTableThatIsMagnifiedIsRefused() {
+        assertRefused("""
+                G = t(cbind(tiny, matrix(0, nrow(X), 299))) %*% cbind(tiny > 0, tiny > 1)
+                B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)
+                """);
     }
 
     @Test

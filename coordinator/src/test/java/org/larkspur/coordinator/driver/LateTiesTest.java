@@ -72,6 +72,45 @@ class LateTiesTest {
         assertRefused(script);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (d - tie + (i - 9)) * p))",
+"B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (p * (d + (i - 3)) / p - tie)))",
+"B = 1; for (i in 1:9) B = B + mean(p + 0 * log(abs(B * p * (d + (i - 9)) / p - B * tie)))"})
+    void aPoleInTheRowsOfOneLateTurnIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"B = 2 + mean(atan(1 / (0 * (p * (d - tie)))))",
+"B = 2 + mean(atan(1 / (3 * round(p * (d - tie)))))"})
+    void theSignOfAZeroInTheRowsIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @Test
+    void aPoleThatNoRowCanMeetIsCheckedInOneTurn() throws InterruptedException {
+        scripts.assertRight("""
+                B = 0.1
+                for (i in 1:9) { q = 1 / (1 + exp(-B * x)); B = B + 1 + mean(log(1 - q) / (1 + (x - B) ^ 2)) / 10 }
+                """);
+
+        assertThat(consortium.rangeChecks).as("one at each lender").isEqualTo(4);
+    }
+
+    @Test
+    void aTieThatPicksAnIndexInALoopIsRefused() {
+        assertRefused("""
+                v = matrix('1 2 3', 3, 1); e = 1; B = 1
+                for (i in 1:4) { e = e - (d + 1) / 4; B = B + as.scalar(v[1 + (e == 5 * tie), 1]) }
+                """);
+    }
+
+    @Test
+    void aWholeTableThatIsMagnifiedIsRefused() {
+        assertRefused(
+                "G = t(cbind(tiny, 2 * tiny)) %*% cbind(tiny > 0, tiny > 1); B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)");
+    }
+
     @Test
     void aWholeProductThatIsMagnifiedIsRefused() {
         assertRefused("B = 2 + 1e7 * (t(tiny) %*% (tiny > 0) - nrow(X) / 2)");
@@ -86,6 +125,8 @@ class LateTiesTest {
                 "B = matrix(0.1, 3, 1); y = sign(x + p - 1.5)"
                         + "; for (i in 1:40) B = 0.9 * B + t(X) %*% (y * (y * (X %*% B) < 1)) / nrow(X) / i",
                 "k = 0; for (i in 1:4) if (d == tie) k = k + 1; B = 1 + (k == 5)",
+                "B = colMeans(X); for (i in 1:30) { w = 1 / sqrt(rowSums((X - B) ^ 2)); B = colSums(X * w) / sum(w) }",
+                "B = 2 + mean(min(1 / max(x - mean(p), 0), 5)) + mean(atan(1 / abs(0 * (p * (d - tie)))))",
                 "B = 2 + atan(1 / abs(0 * (d - tie))) + atan(1 / (0 * mean(p)))",
                 "B = 2 + 1e7 * (t(round(x)) %*% (x > 0) - sum(round(x) * (x > 0)))"
             })

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.Matrix;
 
 /** What no number of perturbed runs is sure to see: a jump, a pole, an edge or a clamp within rounding of a value. */
 class RangesTest {
@@ -125,6 +126,16 @@ class RangesTest {
     @ValueSource(strings = {"v = x * mean(p); B = sd(ifelse(v, 1, v))", "B = cov(x, (p * 0.1) ^ 0)"})
     void anExactResultThatOnlyLooksRoundedIsProved(String script) throws InterruptedException {
         assertThat(on(0).run(script).isZero()).isTrue();
+    }
+
+    @Test
+    void aMissingCellBesideRoundedOnesDoesNotEndAProof() throws InterruptedException {
+        Matrix result = on(0).run("""
+                m = tanh(cbind(as.matrix(mean(p)), as.matrix(NaN))); m = ifelse(is.nan(m), 1, m)
+                B = sum(m > 0) * cov(x, (p * 0.1) ^ 0)
+                """);
+
+        assertThat(result.isZero()).isTrue();
     }
 
     @Test

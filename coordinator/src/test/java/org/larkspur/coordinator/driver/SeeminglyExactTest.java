@@ -42,11 +42,16 @@ class SeeminglyExactTest {
         scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"B = 1 + (sd(C) > 0)", "B = 1 + 1e12 * sd(C)", "B = 1 + (sum(C - mean(C)) == 0)"})
+    void theSpreadOfAConstantWhoseSumsAreWholeNeedNotBeZero(String script) {
+        onAConstant(0.1).assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     @Test
-    @KnownIssue("R7: a sum of fractions that is whole at every site loses its range in a later sum of squares")
-    void theSpreadOfAConstantWhoseSumsAreWholeNeedNotBeZero() {
-        new Scripts(new MemoryConsortium().atLenders("C", table(1, (_, _) -> 0.1)), "")
-                .assertFails("B = 1 + (sd(read('C')) > 0)", ErrorCode.NUMERICALLY_UNSTABLE);
+    void aSpreadThatIsExactOrDoesNotMatterIsReturned() throws InterruptedException {
+        onAConstant(3).assertRight("B = 1 + (sd(C) > 0)");
+        onAConstant(0.1).assertRight("B = 1 + sd(C)");
     }
 
     @Test
@@ -55,5 +60,9 @@ class SeeminglyExactTest {
         scripts.assertFails(
                 "w = matrix('0.1 0.2 0.3', 3, 1); B = 1 + sum(rowSums(X * t(w)) != X %*% w)",
                 ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    private static Scripts onAConstant(double value) {
+        return new Scripts(new MemoryConsortium().atLenders("C", table(1, (_, _) -> value)), "C = read('C')\n");
     }
 }

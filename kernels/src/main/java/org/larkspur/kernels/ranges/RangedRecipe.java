@@ -3,8 +3,10 @@ package org.larkspur.kernels.ranges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -55,6 +57,7 @@ public final class RangedRecipe {
     public static final class Computed {
         private final Map<Lineage, RangedMatrix> values = new HashMap<>();
         private final Map<Lineage, SampledRanges> samples = new HashMap<>();
+        private final Set<Lineage> withLooseZeros = new HashSet<>();
     }
 
     public RangedRecipe(RangeCheck check) {
@@ -197,7 +200,7 @@ public final class RangedRecipe {
         }
         for (int at = 0; at < values.length; at++) {
             if (needed[at] && values[at] == null) {
-                compute(at, values, samples, rows, leaf);
+                compute(at, values, samples, rows, leaf, computed.withLooseZeros);
                 computed.values.put(keys[at], values[at]);
                 computed.samples.put(keys[at], samples[at]);
             }
@@ -206,7 +209,7 @@ public final class RangedRecipe {
     }
 
     private void compute(
-            int at, RangedMatrix[] values, SampledRanges[] samples, int rows, Function<RowExpr, Matrix> leaf) {
+            int at, RangedMatrix[] values, SampledRanges[] samples, int rows, Function<RowExpr, Matrix> leaf, Set<Lineage> withLooseZeros) {
         RowExpr node = nodes.get(at);
         if (node.op() instanceof RowOp.Constant) {
             values[at] = broadcasts[at];
@@ -220,6 +223,7 @@ public final class RangedRecipe {
         RangedMatrix[] inputs =
                 step.inputs().stream().map(input -> values[input]).toArray(RangedMatrix[]::new);
         values[at] = apply(node, inputs, broadcasts[at], rows);
+        values[at] = followingZeros(at, inputs, values[at], withLooseZeros);
         if (check.scope() == RangeCheck.Scope.FULL && (meetsPole(at, values[at].value()) || isLongProduct(node))) {
             values[at] = RangedMatrix.anything(values[at].value());
         }
@@ -231,6 +235,23 @@ public final class RangedRecipe {
         if (step.extremes().rows() > 0 && leaves.contains(at)) {
             values[at] = atExtremes(values[at], leaf.apply(node), step.extremes());
         }
+    }
+
+    /** @param loose the keys of the steps that have {@link LooseZeros} on these rows, which is added to */
+    private RangedMatrix followingZeros(int at, RangedMatrix[] inputs, RangedMatrix result, Set<Lineage> loose) {
+        Object operator = switch (nodes.get(at).op()) {
+            case RowOp.Unary(UnaryOp function) -> function;
+            case RowOp.Binary(BinaryOp function) -> function;
+            case RowOp other -> other;
+        };
+        List<Lineage> from =
+                check.steps().get(at).inputs().stream().map(input -> keys[input]).toList();
+        if (LooseZeros.ariseIn(operator, inputs, result.value())
+                || (from.stream().anyMatch(loose::contains) && LooseZeros.passThrough(operator, result.value()))) {
+            loose.add(keys[at]);
+        }
+        int divisor = LooseZeros.divisorOf(operator);
+        return divisor >= 0 && loose.contains(from.get(divisor)) ? LooseZeros.dividedBy(result) : result;
     }
 
     /** A zero that was computed from a rounded value may have either sign, and the infinity that it gives has that sign. */

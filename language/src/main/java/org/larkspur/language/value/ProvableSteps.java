@@ -1,11 +1,15 @@
 package org.larkspur.language.value;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /**
@@ -30,13 +34,36 @@ final class ProvableSteps {
             return step.rule() == RangeRule.MOVES;
         }
         boolean rounded = !result.isExact() || !Arrays.stream(inputs).allMatch(RangedMatrix::isExact);
-        if (rounded && !(result.isFinite() && Arrays.stream(inputs).allMatch(RangedMatrix::isFinite))) {
+        boolean finite = result.isFinite() && Arrays.stream(inputs).allMatch(RangedMatrix::isFinite);
+        if (rounded && !finite && !roundsOnlyFiniteCells(step.operator(), inputs, result)) {
             return false;
         }
         BinaryOp function = step.operator() instanceof BinaryOp binary ? binary : null;
         boolean zerosArePositive = function != null && (function.isLogical() || function.adds());
         zeroMayHaveEitherSign |= rounded && !zerosArePositive && hasExactZero(result);
         return !(function != null && function.hasPole() && hasInfinity(result.value()));
+    }
+
+    /** In a step that goes cell by cell, a missing cell does not meet the rounded ones beside it. Nor does an arm that is not taken. */
+    private static boolean roundsOnlyFiniteCells(Object operator, RangedMatrix[] inputs, RangedMatrix result) {
+        boolean chooses = operator.equals("ifelse");
+        if (!(chooses || operator instanceof UnaryOp || operator instanceof BinaryOp)) {
+            return false;
+        }
+        for (int cell = 0; cell < result.size(); cell++) {
+            List<Range> ranges = new ArrayList<>();
+            for (RangedMatrix input : inputs) {
+                ranges.add(input.full().get(input.repeatedAt(cell / result.cols(), cell % result.cols())));
+            }
+            if (chooses && !ranges.getFirst().isOpen()) {
+                ranges.clear();
+            }
+            ranges.add(result.full().get(cell));
+            if (ranges.stream().anyMatch(Range::isOpen) && !ranges.stream().allMatch(range -> Double.isFinite(range.size()))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean hasExactZero(RangedMatrix value) {

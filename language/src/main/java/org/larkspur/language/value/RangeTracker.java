@@ -13,6 +13,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.ranges.LooseZeros;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.kernels.ranges.SampledRanges;
@@ -335,7 +336,7 @@ public final class RangeTracker {
         Track here = newTrack();
         graph.check(
                 () -> {
-                    if (node.track.isCarriedTo(here)) {
+                    if (node.track.isCarriedTo(here) && !node.track.tied) {
                         return true;
                     }
                     RangedMatrix ranges = rangesOf(node, here);

@@ -120,6 +120,23 @@ class MomentTableTest {
         }
     }
 
+    /** The column's sum is zero, and so is its product, since the two share no row. */
+    @Test
+    void aZeroTellsNoSizeOfAColumnThatAFewRowsMakeUp() {
+        IntToDoubleFunction signs = row -> row % 2 == 0 ? 0 : row % 4 == 1 ? 1 : -1;
+        for (IntToDoubleFunction few : List.<IntToDoubleFunction>of(
+                row -> row >= 80 || row % 2 == 1 ? 0 : row % 4 == 0 ? 1e10 : -1e10,
+                row -> row % 2 == 1 ? 0 : (row % 4 == 0 ? 1 : -1) * (row < 4 ? 1000 : 1))) {
+            try (var site = new MomentSite(folder.resolve("" + few.applyAsDouble(0)), columns(ROWS, few, signs))) {
+                MomentTable table = site.table(
+                        new Fragment.Moments(ALL, site.x().column(0), site.x().column(1), RowExpr.ONE));
+
+                assertThat(table.cells().get(0, 0)).isNaN();
+                assertThat(table.sizes().map(sizes -> sizes.get(0, 0)).orElse(0.0)).isZero();
+            }
+        }
+    }
+
     @Test
     void aFaultyColumnIsWithheldWholeAndAlone() {
         MomentTable table = gramOf(columns(

@@ -1,20 +1,18 @@
-package org.larkspur.language.value;
+package org.larkspur.kernels.ranges;
 
 import java.util.Arrays;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
-import org.larkspur.kernels.ranges.Range;
-import org.larkspur.kernels.ranges.RangedMatrix;
 
 /**
- * Follows the central zeros whose sign rounding decides, such as zero times a residual, up to a division by them. A range takes
+ * Follows the zeros whose sign rounding decides, such as zero times a residual, up to a division by them. A range takes
  * such a zero for exact, and so would take the infinity that it gives for exact too.
  */
-final class LooseZeros {
+public final class LooseZeros {
     private LooseZeros() {}
 
-    static boolean ariseIn(Object operator, RangedMatrix[] inputs, Matrix result) {
+    public static boolean ariseIn(Object operator, RangedMatrix[] inputs, Matrix result) {
         boolean keepsSign = operator == BinaryOp.MULTIPLY
                 || operator == BinaryOp.DIVIDE
                 || operator == UnaryOp.ROUND
@@ -31,18 +29,18 @@ final class LooseZeros {
         return false;
     }
 
-    static boolean passThrough(Object operator, Matrix result) {
+    public static boolean passThrough(Object operator, Matrix result) {
         boolean dropsSign = operator == UnaryOp.ABS || (operator instanceof BinaryOp test && test.isLogical());
         return !dropsSign && Arrays.stream(result.values()).anyMatch(cell -> cell == 0);
     }
 
     /** The position of the operand whose zero is a pole, or -1. */
-    static int divisorOf(Object operator) {
+    public static int divisorOf(Object operator) {
         return operator == BinaryOp.DIVIDE ? 1 : operator == BinaryOp.POWER ? 0 : -1;
     }
 
     /** The ranges of a quotient by a value with such a zero. */
-    static RangedMatrix dividedBy(RangedMatrix quotient) {
+    public static RangedMatrix dividedBy(RangedMatrix quotient) {
         double[] values = quotient.value().values();
         if (Arrays.stream(values).noneMatch(Double::isInfinite)) {
             return quotient;

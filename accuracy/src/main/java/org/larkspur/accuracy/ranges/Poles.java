@@ -1,0 +1,117 @@
+package org.larkspur.accuracy.ranges;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.ranges.Range;
+
+/**
+ * Tells a recipe that may divide by a difference which has cancelled, as {@code 1 / (x - m)} may, or take its logarithm, root or
+ * power. Most fits have a pole that no row can meet, as in {@code 1 / (1 + exp(-z))}, and need no slow pass in each turn for that.
+ */
+final class Poles {
+    private static final Set<UnaryOp> POSITIVE = Set.of(UnaryOp.EXP, UnaryOp.SIGMOID, UnaryOp.COSH);
+    private static final Set<UnaryOp> NEVER_NEGATIVE = Set.of(UnaryOp.ABS, UnaryOp.SQRT);
+
+    /** What is known of a step's sign without its rows, from the least to the most. */
+    private enum Sign {
+        ANY,
+        NEVER_NEGATIVE,
+        POSITIVE
+    }
+
+    /**
+     * @param mayCancel whether it may be zero but for rounding
+     * @param isLink whether it has the exponential or sigmoid of a rounded value in it. So {@code 1 - p} is not taken to cancel.
+     */
+    private record Shape(Sign sign, boolean mayCancel, boolean isLink) {}
+
+    private Poles() {}
+
+    static boolean mayBeMetIn(RangeCheck check) {
+        List<RowExpr> nodes = check.nodes();
+        boolean[] rounded = check.rounded();
+        boolean[] carries = new boolean[nodes.size()];
+        Shape[] shapes = new Shape[nodes.size()];
+        for (int at = 0; at < shapes.length; at++) {
+            RangeCheck.Step step = check.steps().get(at);
+            RowExpr node = nodes.get(at);
+            List<Shape> inputs =
+                    step.inputs().stream().map(input -> shapes[input]).toList();
+            if (meetsPole(node, inputs)) {
+                return true;
+            }
+            carries[at] = step.isRanged() || step.inputs().stream().anyMatch(input -> carries[input]);
+            Sign sign = signOf(node, inputs);
+            boolean isLink = inputs.stream().anyMatch(Shape::isLink)
+                    || (carries[at] && node.op() instanceof RowOp.Unary unary && POSITIVE.contains(unary.function()));
+            boolean cancels = holdsZero(step)
+                    || (sign != Sign.POSITIVE
+                            && (inputs.stream().anyMatch(Shape::mayCancel) || (sign == Sign.ANY && adds(node) && !isLink)));
+            shapes[at] = new Shape(holdsZero(step) ? Sign.ANY : sign, rounded[at] && cancels, isLink);
+        }
+        return false;
+    }
+
+    private static boolean meetsPole(RowExpr node, List<Shape> inputs) {
+        return switch (node.op()) {
+            case RowOp.Unary(UnaryOp function) ->
+                (function == UnaryOp.LOG || function == UnaryOp.SQRT) && inputs.getFirst().mayCancel;
+            case RowOp.Binary(BinaryOp function) when function == BinaryOp.DIVIDE -> inputs.getLast().mayCancel;
+            case RowOp.Binary(BinaryOp function) when function == BinaryOp.POWER ->
+                inputs.getFirst().mayCancel && !isPolynomial(node);
+            default -> false;
+        };
+    }
+
+    private static boolean isPolynomial(RowExpr power) {
+        return power.input(1).op() instanceof RowOp.Constant(Matrix exponents)
+                && Arrays.stream(exponents.values()).allMatch(exponent -> exponent >= 0 && exponent % 1 == 0);
+    }
+
+    private static boolean adds(RowExpr node) {
+        return node.op() instanceof RowOp.Product
+                || node.op().equals(new RowOp.Fold(RowFold.SUM))
+                || (node.op() instanceof RowOp.Binary(BinaryOp function) && function.adds());
+    }
+
+    private static boolean holdsZero(RangeCheck.Step step) {
+        Matrix ends = step.ends();
+        return IntStream.range(0, ends.cols()).anyMatch(cell -> new Range(ends.get(0, cell), ends.get(1, cell)).holds(0));
+    }
+
+    private static Sign signOf(RowExpr node, List<Shape> inputs) {
+        List<Sign> signs = inputs.stream().map(Shape::sign).sorted().toList();
+        return switch (node.op()) {
+            case RowOp.Constant(Matrix row) -> signOf(row);
+            case RowOp.Unary(UnaryOp function) when POSITIVE.contains(function) -> Sign.POSITIVE;
+            case RowOp.Unary(UnaryOp function) when NEVER_NEGATIVE.contains(function) ->
+                signs.getFirst() == Sign.POSITIVE ? Sign.POSITIVE : Sign.NEVER_NEGATIVE;
+            case RowOp.Binary _ when RangeCheck.isSquare(node) -> Sign.NEVER_NEGATIVE;
+            case RowOp.Binary(BinaryOp function) ->
+                switch (function) {
+                    case ADD -> signs.getFirst() == Sign.ANY ? Sign.ANY : signs.getLast();
+                    case MAX -> signs.getLast();
+                    case MULTIPLY -> node.input(0).equals(node.input(1)) ? Sign.NEVER_NEGATIVE : signs.getFirst();
+                    case DIVIDE, MIN -> signs.getFirst();
+                    default -> Sign.ANY;
+                };
+            case RowOp.Fold(RowFold function) when function == RowFold.SUM -> signs.getFirst();
+            case RowOp.Select _, RowOp.Concat _ -> signs.getFirst();
+            default -> Sign.ANY;
+        };
+    }
+
+    private static Sign signOf(Matrix cells) {
+        double least = Arrays.stream(cells.values()).min().orElse(0);
+        return least > 0 ? Sign.POSITIVE : least == 0 ? Sign.NEVER_NEGATIVE : Sign.ANY;
+    }
+}
