@@ -15,4 +15,4 @@ could not be read is replaced only once its successor is whole. A scan's copy of
 the JVM does not say when it delivers that error.
 
 **Cost.** The check at a start, and a worker's check of what it has stored, copy each byte once more; not measured. A product with a kept table still reads a few
-sample rows in place, so a job that is the first to meet the page there can fail as `INTERNAL`.
+sample rows in place, which [1220](1220-a-bad-page-under-a-kept-product.md) deals with.

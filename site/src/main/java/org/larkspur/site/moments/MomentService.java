@@ -109,7 +109,14 @@ public final class MomentService {
                 .filter(AuditedTable::inRange)
                 .map(whole ->
                         new KeptProduct(whole, auditSample(request, moments, whole), rows::uncheckedRow, left.get()))
-                .flatMap(kept -> kept.times(right.get(), product.factor(), request.rules()));
+                .flatMap(kept -> {
+                    try {
+                        return kept.times(right.get(), product.factor(), request.rules());
+                    } catch (InternalError pageFault) {
+                        // The disk could not deliver a row of the sample. A pass will mark the table as corrupt.
+                        return Optional.empty();
+                    }
+                });
     }
 
     private boolean fits(Fragment.Moments moments) {

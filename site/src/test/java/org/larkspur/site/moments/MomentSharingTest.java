@@ -7,6 +7,7 @@ import static org.larkspur.site.moments.MomentSite.ALL;
 import static org.larkspur.site.moments.MomentSite.THRESHOLD;
 import static org.larkspur.site.moments.MomentSite.columns;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -30,6 +32,10 @@ import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.site.scan.MemoryTable;
+import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.Table;
 
 /** A table is built once, and then serves other jobs and products without a pass. */
 class MomentSharingTest {
@@ -196,6 +202,41 @@ class MomentSharingTest {
 
         assertThat(((Cells) site.answer(product)).values().values())
                 .containsExactly(site.plainly(product.asCross()).values(), within(1e-12 * ROWS));
+    }
+
+    /** The pass checks what it reads, so it marks the table if the page stays unreadable. */
+    @Test
+    void aProductWhoseSampleCannotBeReadIsAnsweredInAPass(@TempDir Path folder) {
+        Matrix data = columns(4000, _ -> random.nextGaussian(), _ -> random.nextGaussian());
+        try (var failing =
+                new MomentSite(folder, data, new UnreadableInPlace(new MemoryTable(MomentSite.LOANS, data)))) {
+            var product = new Fragment.KeptGramProduct(ALL, failing.x(), failing.x(), RowExpr.ONE, Matrix.column(1, 2));
+
+            assertThat(((Cells) failing.answer(product)).values().values())
+                    .containsExactly(failing.plainly(product.asCross()).values(), within(1e-12 * ROWS));
+        }
+    }
+
+    private record UnreadableInPlace(Table sound) implements Table {
+        @Override
+        public MemorySegment uncheckedRow(long row) {
+            throw new InternalError("a fault occurred in an unsafe memory access operation");
+        }
+
+        @Override
+        public MemorySegment read(int index, BlockBuffer buffer) {
+            return sound.read(index, buffer);
+        }
+
+        @Override
+        public Holding holding() {
+            return sound.holding();
+        }
+
+        @Override
+        public ColumnStatistics statistics(int column) {
+            return sound.statistics(column);
+        }
     }
 
     /** With the large column centred, and an intercept. */

@@ -15,6 +15,7 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.reference.PlainEvaluator;
@@ -23,6 +24,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.scan.MemoryTable;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
 
 /** A site with one made-up dataset, for asking about moments. */
 final class MomentSite implements AutoCloseable {
@@ -36,9 +38,13 @@ final class MomentSite implements AutoCloseable {
     private final Snapshot snapshot;
 
     MomentSite(Path folder, Matrix data) {
+        this(folder, data, new MemoryTable(LOANS, data));
+    }
+
+    MomentSite(Path folder, Matrix data, Table table) {
         this.evaluator = new Evaluator(3, 64 << 20, folder);
         this.data = data;
-        this.snapshot = MemoryTable.snapshot("v1", Map.of(LOANS, data));
+        this.snapshot = new Snapshot(new DataVersion("v1"), Map.of(LOANS, table));
     }
 
     /** A matrix whose columns are the given functions of the row's number, called row by row. */
