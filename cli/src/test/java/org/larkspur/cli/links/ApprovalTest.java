@@ -33,6 +33,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -283,6 +284,26 @@ class ApprovalTest {
                 .isEqualTo(Refusal.NOT_ADMITTED);
     }
 
+    /** A range around the script's own floor asks whether any row lies in it. */
+    @Test
+    void approvalsThatBeginDuringAScanScreenItsRanges() throws Exception {
+        Fragment approved = gradient(COHORT, memory(3));
+        assertThat(answerTo(approved)).isInstanceOf(Cells.class);
+        admitOnly("*");
+        Work ranged = new Work(List.of(approved), Set.of(), List.of(withRangeAround(8, approved)));
+
+        List<Answer> answers = world.askWhile(
+                site,
+                () -> {
+                    admitOnly("approval.json");
+                    return null;
+                },
+                job,
+                ranged);
+
+        assertThat(answers.getFirst()).isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
     /** The limit of the mode: these weights single out a column, which the script itself would never do. */
     @Test
     void theCoordinatorStillChoosesTheBroadcastValues() throws Exception {
@@ -312,6 +333,20 @@ class ApprovalTest {
 
     private static Fragment gradient(Cohort cohort, RowExpr memory) {
         return new Fragment.Cross(cohort, X, memory.zip(BinaryOp.ADD, RowExpr.constant(2)));
+    }
+
+    private static RangeCheck withRangeAround(double constant, Fragment fragment) {
+        List<RowExpr> nodes =
+                RowExpr.inputsFirst(fragment.roots()).stream().distinct().toList();
+        List<RangeCheck.Step> steps = nodes.stream()
+                .map(node -> new RangeCheck.Step(
+                        node.inputs().stream().map(nodes::indexOf).toList(),
+                        node.equals(RowExpr.constant(constant))
+                                ? Matrix.column(constant - 0.5, constant + 0.5)
+                                : RangeCheck.Step.EXACT))
+                .toList();
+        List<Integer> roots = fragment.roots().stream().map(nodes::indexOf).toList();
+        return new RangeCheck(fragment, RangeCheck.Scope.KINK, steps, roots, Matrix.scalar(0));
     }
 
     private void admitOnly(String... scripts) throws IOException {

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.Verdict;
@@ -61,12 +61,13 @@ record Permit(
     }
 
     /** The verdicts, less those that these approvals no longer cover. */
-    List<Verdict> covered(Approvals now, List<Fragment> fragments, List<Verdict> verdicts) {
-        return now.equals(approvals)
-                ? verdicts
-                : IntStream.range(0, verdicts.size())
-                        .mapToObj(
-                                i -> now.objectionTo(subject, fragments.get(i)).orElse(verdicts.get(i)))
-                        .toList();
+    List<Verdict> covered(Approvals now, Work work, List<Verdict> verdicts) {
+        if (now.equals(approvals)) {
+            return verdicts;
+        }
+        List<Optional<Verdict>> objections = ScreenedWork.of(work, now, subject).objections();
+        return IntStream.range(0, verdicts.size())
+                .mapToObj(i -> objections.get(i).orElse(verdicts.get(i)))
+                .toList();
     }
 }

@@ -146,7 +146,7 @@ final class Steps {
             List<Wire.Reuse> reuses) {
         Optional<Refusal> objection = permit.objection().or(() -> masked.objectionTo(reuses));
         Approvals approvals = permit.policy().approvals();
-        List<Verdict> verdicts = permit.covered(approvals, work.work().fragments(), judged);
+        List<Verdict> verdicts = permit.covered(approvals, work.work(), judged);
         if (!site.mayServe()) {
             outbox.close();
         } else if (objection.isPresent()) {

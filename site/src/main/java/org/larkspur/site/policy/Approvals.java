@@ -48,13 +48,9 @@ public final class Approvals {
 
     /**
      * @param subject empty if the coordinator has named no script, in which case no approval covers the fragment
+     * @param mustBeOpen steps of the fragment whose broadcast values an approval must leave open
      * @return nothing if the fragment may run
      */
-    public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment) {
-        return objectionTo(subject, fragment, Set.of());
-    }
-
-    /** @param mustBeOpen steps of the fragment whose broadcast values an approval must leave open */
     public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment, Set<RowExpr> mustBeOpen) {
         if (everything) {
             return Optional.empty();
