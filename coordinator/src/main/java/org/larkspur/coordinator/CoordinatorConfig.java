@@ -117,6 +117,7 @@ public record CoordinatorConfig(
         return new ApiConfig(
                 new InetSocketAddress(bindHost, apiPort),
                 credentials.sslContext(),
+                credentials.validUntil(),
                 tokensFile,
                 coordinators.stream().collect(Collectors.toMap(Peer::name, Peer::api)));
     }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -168,6 +169,8 @@ public final class Coordinators implements AutoCloseable {
         public volatile Ledger ledger;
         public ApiServer api;
         public volatile Runnable beforeLeading = () -> {};
+        /** As its API is told at the next start. The certificate itself stays valid, so that tests can still connect. */
+        public Instant certifiedUntil = Instant.MAX;
 
         private final Credentials credentials;
         private Jobs jobs;
@@ -188,7 +191,7 @@ public final class Coordinators implements AutoCloseable {
             jobs = new Jobs(ledger, engine, limits, _ -> Optional.empty());
             Map<String, URI> apis = nodes.stream().collect(Collectors.toMap(node -> node.name, Node::uri));
             api = new ApiServer(
-                    new ApiConfig(apiAddress, credentials.sslContext(), folder.resolve("tokens"), apis),
+                    new ApiConfig(apiAddress, credentials.sslContext(), certifiedUntil, folder.resolve("tokens"), apis),
                     ledger,
                     jobs,
                     new Sites(

@@ -11,7 +11,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -67,9 +66,7 @@ record KeyChecks(Identity node, Path authority, Path certificate, Path key) {
                     "certificate", "is for " + describe(credentials.identity()) + ", not " + describe(node));
         }
         Instant start = own.getNotBefore().toInstant();
-        Instant end = Collections.min(List.of(
-                own.getNotAfter().toInstant(),
-                credentials.authority().getNotAfter().toInstant()));
+        Instant end = credentials.validUntil();
         if (now.isBefore(start) || now.isAfter(end)) {
             return Finding.failed(
                     "certificate", "is valid only from " + start + " to " + end + "; check this machine's clock");

@@ -53,7 +53,7 @@ public final class ApiServer implements AutoCloseable {
                     settings.routes,
                     authenticator,
                     new JobRoutes(jobs, sites),
-                    new ConsortiumRoutes(ledger, jobs, sites));
+                    new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
             settings.routes.before("/v1/*", origins::admit);

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.api;
 
 import io.javalin.http.Context;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -47,17 +48,20 @@ final class ConsortiumRoutes {
             String role,
             String leader,
             List<String> missingSites,
+            boolean certificateExpired,
             int protocol,
             Map<String, String> protocolMismatches) {}
 
     private final Ledger ledger;
     private final Jobs jobs;
     private final Sites sites;
+    private final Instant certifiedUntil;
 
-    ConsortiumRoutes(Ledger ledger, Jobs jobs, Sites sites) {
+    ConsortiumRoutes(Ledger ledger, Jobs jobs, Sites sites, Instant certifiedUntil) {
         this.ledger = ledger;
         this.jobs = jobs;
         this.sites = sites;
+        this.certifiedUntil = certifiedUntil;
     }
 
     void datasets(Context http) {
@@ -114,7 +118,9 @@ final class ConsortiumRoutes {
                 .filter(site -> !site.reachable() || site.version() == null)
                 .map(Site::name)
                 .toList();
-        boolean ready = leads && missing.isEmpty();
+        // Open links outlast the certificate, but nobody can connect anew.
+        boolean expired = Instant.now().isAfter(certifiedUntil);
+        boolean ready = leads && missing.isEmpty() && !expired;
         String role = status.role().name().toLowerCase(Locale.ROOT);
         ApiJson.reply(
                 http.status(ready ? 200 : 503),
@@ -123,6 +129,7 @@ final class ConsortiumRoutes {
                         role,
                         status.leader().orElse(null),
                         missing,
+                        expired,
                         ProtocolVersion.CURRENT,
                         ledger.protocol().mismatches()));
     }

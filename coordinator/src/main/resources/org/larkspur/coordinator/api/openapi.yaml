@@ -323,7 +323,7 @@ components:
             type: object
             additionalProperties: {$ref: "#/components/schemas/Anchor"}
     Health:
-      description: 200 at the leader while every site is connected, and 503 otherwise.
+      description: 200 at the leader while every site is connected and its certificate has not expired, and 503 otherwise.
       content:
         application/json:
           schema:
@@ -335,6 +335,7 @@ components:
               role: {enum: [leader, follower, catching_up, stopped]}
               leader: {type: string, description: The coordinator that this one follows.}
               missing_sites: {type: array, items: {type: string}}
+              certificate_expired: {type: boolean, description: "Its own certificate, or the authority's."}
               protocol: {type: integer, description: The version of the protocol that this coordinator speaks.}
               protocol_mismatches: {$ref: "#/components/schemas/Mismatches"}
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -243,6 +244,20 @@ class ApiTest {
                 {'datasets':[{'name':'loans','rows':1000,'columns':['rate','term'],\
                 'schema':[{'name':'rate','kind':'number','levels':[]},{'name':'term','kind':'number','levels':[]}],\
                 'federation_map':[{'site':'lender-01','version':'v1','first_row':0,'rows':1000}],'same_keys_as':[]}]}""");
+    }
+
+    @Test
+    void aLeaderWhoseCertificateHasExpiredIsNotReady() throws IOException {
+        Coordinators.Node node = cluster.leader();
+        node.stop();
+        node.certifiedUntil = Instant.EPOCH;
+        node.start();
+
+        Reply health = cluster.leader().ada().get("/health");
+
+        assertThat(health.status()).isEqualTo(503);
+        assertThat(health.json().path("ready")).hasToString("false");
+        assertThat(health.json().path("certificate_expired")).hasToString("true");
     }
 
     @Test

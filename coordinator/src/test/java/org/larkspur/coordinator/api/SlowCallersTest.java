@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +142,7 @@ class SlowCallersTest {
                 Stream.of("ada", "bob", "cy", "di", "eve", "fay")
                         .map(name -> Sha256.hex(name) + " " + name)
                         .toList());
-        ApiConfig config = new ApiConfig(address, tls, tokens, Map.of());
+        ApiConfig config = new ApiConfig(address, tls, Instant.MAX, tokens, Map.of());
         ApiLimits limits = new ApiLimits(CONNECTIONS, (long) LONG_REPLIES_THAT_FIT * LONG_REPLY.length, patience);
         Connections connections = new Connections(limits);
         Authenticator guard = new Authenticator(new TokenRegistry(tokens), connections, new RequestMemory(limits));

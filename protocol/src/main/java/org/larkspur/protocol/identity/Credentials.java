@@ -7,6 +7,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -39,6 +42,12 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
 
     public Identity identity() {
         return Identity.of(certificate);
+    }
+
+    /** When this node's certificate expires, or the authority's if that is sooner. */
+    public Instant validUntil() {
+        return Collections.min(List.of(
+                certificate.getNotAfter().toInstant(), authority.getNotAfter().toInstant()));
     }
 
     /** Presents this node's certificate, and trusts the consortium's authority alone. */

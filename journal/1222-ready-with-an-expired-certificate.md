@@ -1,0 +1,13 @@
+# Ready with an expired certificate
+
+Bug P2, from [1155](1155-leads-on-the-site.md).
+
+**How it showed.** A leader's certificate expired while it ran. No analyst could connect anew, but `/health` said ready to a probe that checks no certificates or keeps its connection.
+
+**Cause.** Readiness rested on the lead and on the sites' links, which outlast the certificate.
+
+**Fix.** Once its certificate or the authority's has expired, a coordinator answers 503, with `certificate_expired`. It does not give up the lead, so running jobs go on.
+
+**Test.** `ApiTest.aLeaderWhoseCertificateHasExpiredIsNotReady`.
+
+**Cost.** Format: one more field in `/health`.
