@@ -110,6 +110,12 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
         return full.arePoints();
     }
 
+    /** Whether no engine has an infinity or NaN in any cell. */
+    public boolean isFinite() {
+        return IntStream.range(0, size())
+                .allMatch(cell -> Double.isFinite(full.get(cell).size()));
+    }
+
     /** Whether it is nothing but rounding: it is not exact, and every cell that is not may be zero. */
     public boolean isNoise() {
         return !isExact()
@@ -179,7 +185,7 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
     }
 
     /** The cell that stands at this place when a single row or column is repeated. */
-    int repeatedAt(int row, int col) {
+    public int repeatedAt(int row, int col) {
         return (rows() == 1 ? 0 : row * cols()) + (cols() == 1 ? 0 : col);
     }
 

@@ -10,10 +10,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -58,20 +61,26 @@ public final class Bilinear {
             return factors.size() <= 2 && factors.stream().allMatch(RowExpr::variesByRow);
         }
 
-        boolean scalesUpAZero(double[] cells, Part part, Optional<GramTable> table) {
-            double[] lefts = scalesOf(left, !swapped, table);
-            double[] rights = scalesOf(right, swapped, table);
+        boolean scalesUpAZero(double[] cells, Part part) {
+            boolean weighted = Factors.of(needs.key().weight()).stream()
+                    .anyMatch(factor ->
+                            !factor.equals(RowExpr.ONE) && !factor.op().isLogical());
+            double[] lefts = scalesOf(left, weighted);
+            double[] rights = scalesOf(right, weighted);
             return IntStream.range(0, part == Part.WHOLE ? cells.length : left.length)
                     .anyMatch(i -> cells[i % cells.length] == 0
                             && lefts[part == Part.WHOLE ? i / right.length : i] * rights[i % right.length] > 1);
         }
 
-        /** Zero for a constant line without a weight, which meets only a plain sum. */
-        private double[] scalesOf(LinearColumn[] lines, boolean first, Optional<GramTable> table) {
-            double[] levels =
-                    table.map(found -> found.levelsUnderWeight(lines, first)).orElseGet(() -> new double[lines.length]);
-            return IntStream.range(0, lines.length)
-                    .mapToDouble(i -> Math.max(lines[i].slopes(), levels[i]))
+        /**
+         * Zero for a constant line without a weight, which meets only a plain sum. Under a weight a large cell scales a product up
+         * as a coefficient does, and no sum tells how large the cells are that have hardly any weight.
+         */
+        private static double[] scalesOf(LinearColumn[] lines, boolean weighted) {
+            return Arrays.stream(lines)
+                    .mapToDouble(line -> !weighted
+                            ? line.slopes()
+                            : line.slopes() > 0 ? Double.POSITIVE_INFINITY : Math.abs(line.offset()))
                     .toArray();
         }
     }
@@ -85,6 +94,8 @@ public final class Bilinear {
     private Rounding rounding = Rounding.NONE;
     private double[] balances = {};
     private boolean believedAZero;
+    private Predicate<Coverage> canBeCounted = _ -> false;
+    private ExactZeros zeros = new ExactZeros(canBeCounted);
 
     Bilinear(Cohort cohort, LinearForm left, LinearForm right, Part part, boolean sameSides) {
         this.part = part;
@@ -99,13 +110,13 @@ public final class Bilinear {
                     }
                 }));
         if (part != Part.WHOLE) {
-            LinearColumn[] zeros = new LinearColumn[leftCols];
-            Arrays.fill(zeros, LinearColumn.ZERO);
+            LinearColumn[] none = new LinearColumn[leftCols];
+            Arrays.fill(none, LinearColumn.ZERO);
             termsThatMeetOnlyZeros(left, right)
-                    .forEach(l -> blocks.add(block(cohort, l, left.terms().get(l), Term.CONSTANT, zeros)));
+                    .forEach(l -> blocks.add(block(cohort, l, left.terms().get(l), Term.CONSTANT, none)));
             termsThatMeetOnlyZeros(right, left)
                     .forEach(r -> blocks.add(
-                            block(cohort, Term.CONSTANT, zeros, r, right.terms().get(r))));
+                            block(cohort, Term.CONSTANT, none, r, right.terms().get(r))));
         }
     }
 
@@ -136,6 +147,36 @@ public final class Bilinear {
                 block.swapped));
     }
 
+    /** Multiplies it by a constant, and returns it. */
+    public Bilinear times(double scale) {
+        if (scale != 1) {
+            blocks.replaceAll(block -> new Block(
+                    block.needs,
+                    block.leftTerm,
+                    Arrays.stream(block.left)
+                            .map(line -> line.scaled(BinaryOp.MULTIPLY, scale))
+                            .toArray(LinearColumn[]::new),
+                    block.rightTerm,
+                    block.right,
+                    block.swapped));
+        }
+        return this;
+    }
+
+    /** Lets a zero in such a table rest on a premise, {@link #premisesOfDisjointColumns}. Otherwise it is taken to have balanced. */
+    public void countSharedRowsOf(Predicate<Coverage> tables) {
+        canBeCounted = tables;
+    }
+
+    /** Whether the value last evaluated has {@link #premisesOfDisjointColumns}. */
+    public boolean restsOnDisjointColumns() {
+        return zeros.hasPremises();
+    }
+
+    public List<Bound> premisesOfDisjointColumns(Coverage need) {
+        return zeros.premisesOf(need.key());
+    }
+
     /** The tables that it needs, one for each pair of terms. */
     public List<Coverage> needs() {
         return blocks.stream().map(Block::needs).toList();
@@ -153,7 +194,11 @@ public final class Bilinear {
             double[] sum = {0};
             tables.get(b)
                     .contract(
-                            block.first(), block.second(), part != Part.WHOLE, (_, _, value, _, _) -> sum[0] += value);
+                            block.first(),
+                            block.second(),
+                            part != Part.WHOLE,
+                            false,
+                            (_, _, value, _, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -219,31 +264,15 @@ public final class Bilinear {
         return shaped(balances);
     }
 
-    /**
-     * Whether a zero in the value may stand for products that underflowed at the sites, while the script scaled them up first.
-     *
-     * @param tables as last given to {@link #evaluate}
-     */
-    public boolean scalesUpAZero(Matrix value, List<GramTable> tables, List<Patch> patches) {
+    /** Whether a zero in the value last evaluated may stand for products that underflowed at the sites, but not in the script. */
+    public boolean scalesUpAZero(Matrix value) {
         double[] cells = value.values();
         if (believedAZero) {
             return true;
         } else if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
             return false;
         }
-        Iterator<GramTable> unpatched = tables.iterator();
-        List<Integer> patched = patches.stream().map(Patch::block).toList();
-        return IntStream.range(0, blocks.size())
-                .anyMatch(b -> blocks.get(b)
-                        .scalesUpAZero(
-                                cells, part, patched.contains(b) ? Optional.empty() : Optional.of(unpatched.next())));
-    }
-
-    /** The whole product, with NaN in the cells that rest on a withheld one. */
-    Matrix cellsWithGaps(List<GramTable> tables) {
-        double[] cells = contract(tables, Map.of(), new double[leftCols], false);
-        // No premise is confirmed for these cells.
-        return believedAZero ? Matrix.filled(leftCols, rightCols, Double.NaN) : new Matrix(leftCols, rightCols, cells);
+        return blocks.stream().anyMatch(block -> block.scalesUpAZero(cells, part));
     }
 
     /** @param squares receives what each sum of squares would be if its parts did not cancel */
@@ -255,6 +284,7 @@ public final class Bilinear {
         double[] inexact = new double[cells.length];
         balances = new double[cells.length];
         believedAZero = false;
+        List<ExactZeros.Zero> found = new ArrayList<>();
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
@@ -271,12 +301,19 @@ public final class Bilinear {
                 continue;
             }
             GramTable table = unpatched.next();
+            boolean notesZeros = !rounding.isExact() || canBeCounted.test(block.needs);
             table.contract(
                     first,
                     block.second(),
                     part != Part.WHOLE,
-                    rounding.isExact() ? sink : notingZeros(block, table, sink));
+                    !rounding.isExact(),
+                    notesZeros ? notingZeros(block, table, sink, found) : sink);
             if (!rounding.isExact()) {
+                table.balancesBetween(
+                        first,
+                        block.second(),
+                        part != Part.WHOLE,
+                        (i, j, size) -> balances[cellOf(block, i, j)] += size);
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
                 rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
@@ -292,6 +329,12 @@ public final class Bilinear {
                 for (int col = 0; col < leftCols; col++) {
                     squares[col % cells.length] += table.squaresWithoutCancellation(first[col]);
                 }
+            }
+        }
+        zeros = new ExactZeros(canBeCounted);
+        for (ExactZeros.Zero zero : found) {
+            if (!zeros.takesForDisjoint(zero, cells[zero.cell()]) && !rounding.isExact()) {
+                balances[zero.cell()] += zero.size();
             }
         }
         double[] lefts = leftSizes.ofEachColumn();
@@ -325,13 +368,17 @@ public final class Bilinear {
         };
     }
 
-    /** Sites tell no size for a product that is exactly zero. Its terms may have balanced, so its columns' means stand in. */
-    private GramTable.CellSink notingZeros(Block block, GramTable table, GramTable.CellSink sink) {
+    /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
+    private GramTable.CellSink notingZeros(
+            Block block, GramTable table, GramTable.CellSink sink, List<ExactZeros.Zero> found) {
         RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
         RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
         return (i, j, value, pivots, fractional) -> {
             double size = value == 0 ? firsts[i].added() * seconds[j].added() * table.rootOfWeight() : 0;
-            balances[cellOf(block, i, j)] += Double.isFinite(size) ? size : 0;
+            if (size > 0 && Double.isFinite(size)) {
+                found.add(new ExactZeros.Zero(
+                        block.needs, block.first()[i], block.second()[j], cellOf(block, i, j), size));
+            }
             sink.add(i, j, value, pivots, fractional);
         };
     }
