@@ -16,7 +16,7 @@ The reviewers left some suspicions untried, and some faults unreached. Here is w
 | New columns, or new levels, under running jobs | Tried, with a restart between the two sites' publications. Running jobs are right for their versions, and jobs that come between the two are refused by name |
 | A thread's death | Tried, by throwing into a scan thread from a debugger. The site exits with 70, and the job is right after a restart |
 | A port that stays taken | Tried. The site gives up after two minutes, by name |
-| A certificate that expires on a running coordinator | Tried. Open links stay and its own `/health` says ready, but nobody can connect anew. The command and `doctor` name the cause, and a renewal cures it |
+| A certificate that expires on a running coordinator | Tried. Open links stay, but nobody can connect anew. Its own `/health` said ready, until [1222](1222-ready-with-an-expired-certificate.md). The command and `doctor` name the cause, and a renewal cures it |
 | Forged fragments on real sockets | Tried, by changing random bytes of 196 messages inside TLS. The sites refused many as `MALFORMED`, stayed up, audited clean and answered rightly afterwards |
 | The Python client's quoting of column names | Read. A script names columns by position, so there is nothing to quote |
 | `SampleAudit` and `KeptProduct` | Only `KeptProduct` was read. It reads sample rows without a checksum, which can mislead its audit but not change a value |
@@ -29,7 +29,7 @@ The reviewers left some suspicions untried, and some faults unreached. Here is w
 
 The attacks that worked are in [1151](1151-what-a-member-can-separate.md) and [1152](1152-a-tied-row-in-the-estimated-error.md). By reading, each part of a divided step is screened like a whole one, and
 a check of ranges is dropped with a fragment that is not admitted. A coordinator can rescale the range of any open value, and so find a width to any precision: that is within what it can already do, and `docs/security.md` now says so.
-If approvals change during a scan, its fragments are screened again but their ranges are not, which can let one bit through.
+If approvals changed during a scan, its fragments were screened again but their ranges were not, until [1221](1221-ranges-under-new-approvals.md).
 
 ## The rule on negligible rows
 

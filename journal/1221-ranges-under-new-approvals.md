@@ -1,6 +1,6 @@
 # Ranges under approvals that changed during a scan
 
-Follows [1155](1155-leads-on-the-site.md).
+Follows [1155](1155-leads-on-the-site-and-its-operation.md).
 
 **How it showed.** A step began under the policy `"*"`, with a range around a threshold. During its scan the owner admitted only a script that fixes that threshold.
 The site still answered `ROUNDING_DECIDES`, and so told that a row lies in the range.
