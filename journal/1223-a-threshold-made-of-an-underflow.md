@@ -21,3 +21,5 @@ The member reads only pooled sums, so its own terms must be as small as the othe
 
 **Also found.** The comparison of paths passes over sums of degree two in the stored columns. So a member that chooses between `sum(x * d)` and `sum(x * d - x * b)` learns a cell of X'X,
 as it does from a least-squares fit. Under a filter, both give the cells over that filter's rows. `docs/security.md` now says so.
+
+Some scripts that no member can abuse need the flag: one with a constant such as `log(5000)` in a comparison or a product of columns, and the residuals of a fit on computed columns whose X'X the script asks for anyway.
