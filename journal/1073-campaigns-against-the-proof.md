@@ -16,4 +16,4 @@ These followed [`1070`](1070-a-proof-passes-only-bounded-steps.md), while its fi
 `sd(fee) > 0` of a constant column such as 0.1 is returned as false if its sum is whole at every site, though NumPy's spread is often not zero. No perturbed run moves such a sum. It is given a range
 (`WholeSums`), but a later sum of squares takes its own range from the runs, which found none, and a recipe without a jump is not checked at the sites.
 This was traced by reading, and no fix has been tried. One would be to let a zero that no run moved stand for anything, if its recipe has a broadcast value with a range.
-`theSpreadOfAConstantWhoseSumsAreWholeNeedNotBeZero` is expected to fail.
+[`1252`](1252-what-rests-on-a-whole-sum.md) has since fixed it.

@@ -13,5 +13,5 @@ so it is still returned. The count of checks has no limit now. Their memory has,
 
 ## What remains
 
-A pole, an edge or a clamp in one late turn: `KnownRoundingMissesTest.aPoleInTheRowsOfOneLateTurnIsRefused`. The same rule would find it. But nearly every fit divides by a rounded value or takes its logarithm, so nearly every
-turn of every fit would need the slow pass. That has not been tried. A jump in a turn that has settled is left to `RowProbe`.
+A pole, an edge or a clamp in one late turn. The same rule would find it. But nearly every fit divides by a rounded value or takes its logarithm, so nearly every
+turn of every fit would need the slow pass. [`1250`](1250-poles-in-late-turns.md) has since picked out the poles that a row can meet. A jump in a turn that has settled is left to `RowProbe`.

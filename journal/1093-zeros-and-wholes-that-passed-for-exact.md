@@ -15,4 +15,4 @@ A whole product with a vector is treated as a whole sum is: if the script magnif
 ## What remains
 
 A whole cell of a product of two matrices is still taken for exact. Every X'X of counts or dummies has such cells, and the slow pass over it grows with the square of the columns.
-`KnownRoundingMissesTest.aWholeTableThatIsMagnifiedIsRefused` is expected to fail.
+[`1252`](1252-what-rests-on-a-whole-sum.md) has since fixed it for small tables.

@@ -129,7 +129,9 @@ public final class MeasuredRanges implements RangeObserver {
         Matrix allowance = allowance(entry, answer, kinked);
         Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
-        boolean nearPole = place.restsOnLoop() && !settled && recipe.filter(Poles::mayBeMetIn).isPresent();
+        boolean nearPole = place.restsOnLoop()
+                && !settled
+                && recipe.filter(Poles::mayBeMetIn).isPresent();
         Optional<RangeCheck> check = recipe.filter(found -> !late || nearPole || (!settled && Hazard.jumps(found)));
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
                 ? Hazard.SMOOTH

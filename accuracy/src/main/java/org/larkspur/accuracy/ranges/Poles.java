@@ -55,7 +55,8 @@ final class Poles {
                     || (carries[at] && node.op() instanceof RowOp.Unary unary && POSITIVE.contains(unary.function()));
             boolean cancels = holdsZero(step)
                     || (sign != Sign.POSITIVE
-                            && (inputs.stream().anyMatch(Shape::mayCancel) || (sign == Sign.ANY && adds(node) && !isLink)));
+                            && (inputs.stream().anyMatch(Shape::mayCancel)
+                                    || (sign == Sign.ANY && adds(node) && !isLink)));
             shapes[at] = new Shape(holdsZero(step) ? Sign.ANY : sign, rounded[at] && cancels, isLink);
         }
         return false;
@@ -66,8 +67,8 @@ final class Poles {
             case RowOp.Unary(UnaryOp function) ->
                 (function == UnaryOp.LOG || function == UnaryOp.SQRT) && inputs.getFirst().mayCancel;
             case RowOp.Binary(BinaryOp function) when function == BinaryOp.DIVIDE -> inputs.getLast().mayCancel;
-            case RowOp.Binary(BinaryOp function) when function == BinaryOp.POWER ->
-                inputs.getFirst().mayCancel && !isPolynomial(node);
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.POWER -> inputs.getFirst().mayCancel && !isPolynomial(node);
             default -> false;
         };
     }
@@ -85,7 +86,8 @@ final class Poles {
 
     private static boolean holdsZero(RangeCheck.Step step) {
         Matrix ends = step.ends();
-        return IntStream.range(0, ends.cols()).anyMatch(cell -> new Range(ends.get(0, cell), ends.get(1, cell)).holds(0));
+        return IntStream.range(0, ends.cols())
+                .anyMatch(cell -> new Range(ends.get(0, cell), ends.get(1, cell)).holds(0));
     }
 
     private static Sign signOf(RowExpr node, List<Shape> inputs) {
@@ -93,7 +95,8 @@ final class Poles {
         return switch (node.op()) {
             case RowOp.Constant(Matrix row) -> signOf(row);
             case RowOp.Unary(UnaryOp function) when POSITIVE.contains(function) -> Sign.POSITIVE;
-            case RowOp.Unary(UnaryOp function) when NEVER_NEGATIVE.contains(function) ->
+            case RowOp.Unary(UnaryOp function)
+            when NEVER_NEGATIVE.contains(function) ->
                 signs.getFirst() == Sign.POSITIVE ? Sign.POSITIVE : Sign.NEVER_NEGATIVE;
             case RowOp.Binary _ when RangeCheck.isSquare(node) -> Sign.NEVER_NEGATIVE;
             case RowOp.Binary(BinaryOp function) ->

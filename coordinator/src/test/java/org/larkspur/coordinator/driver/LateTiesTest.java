@@ -73,16 +73,22 @@ class LateTiesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (d - tie + (i - 9)) * p))",
-"B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (p * (d + (i - 3)) / p - tie)))",
-"B = 1; for (i in 1:9) B = B + mean(p + 0 * log(abs(B * p * (d + (i - 9)) / p - B * tie)))"})
+    @ValueSource(
+            strings = {
+                "B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (d - tie + (i - 9)) * p))",
+                "B = 1; for (i in 1:9) B = B + mean(p + 0 / (B * (p * (d + (i - 3)) / p - tie)))",
+                "B = 1; for (i in 1:9) B = B + mean(p + 0 * log(abs(B * p * (d + (i - 9)) / p - B * tie)))"
+            })
     void aPoleInTheRowsOfOneLateTurnIsRefused(String script) {
         assertRefused(script);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"B = 2 + mean(atan(1 / (0 * (p * (d - tie)))))",
-"B = 2 + mean(atan(1 / (3 * round(p * (d - tie)))))"})
+    @ValueSource(
+            strings = {
+                "B = 2 + mean(atan(1 / (0 * (p * (d - tie)))))",
+                "B = 2 + mean(atan(1 / (3 * round(p * (d - tie)))))"
+            })
     void theSignOfAZeroInTheRowsIsRefused(String script) {
         assertRefused(script);
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.Matrix;
 
 /** What no number of perturbed runs is sure to see: a jump, a pole, an edge or a clamp within rounding of a value. */
 class RangesTest {
@@ -128,14 +127,13 @@ class RangesTest {
         assertThat(on(0).run(script).isZero()).isTrue();
     }
 
+    /** The perturbed runs refuse it for their margin alone. */
     @Test
     void aMissingCellBesideRoundedOnesDoesNotEndAProof() throws InterruptedException {
-        Matrix result = on(0).run("""
+        on(0).assertRight("""
                 m = tanh(cbind(as.matrix(mean(p)), as.matrix(NaN))); m = ifelse(is.nan(m), 1, m)
-                B = sum(m > 0) * cov(x, (p * 0.1) ^ 0)
+                B = m + 1e6 * (exp(0.3) - 1.3498588075760032)
                 """);
-
-        assertThat(result.isZero()).isTrue();
     }
 
     @Test

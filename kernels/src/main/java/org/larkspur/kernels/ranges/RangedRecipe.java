@@ -209,7 +209,12 @@ public final class RangedRecipe {
     }
 
     private void compute(
-            int at, RangedMatrix[] values, SampledRanges[] samples, int rows, Function<RowExpr, Matrix> leaf, Set<Lineage> withLooseZeros) {
+            int at,
+            RangedMatrix[] values,
+            SampledRanges[] samples,
+            int rows,
+            Function<RowExpr, Matrix> leaf,
+            Set<Lineage> withLooseZeros) {
         RowExpr node = nodes.get(at);
         if (node.op() instanceof RowOp.Constant) {
             values[at] = broadcasts[at];
@@ -244,8 +249,9 @@ public final class RangedRecipe {
             case RowOp.Binary(BinaryOp function) -> function;
             case RowOp other -> other;
         };
-        List<Lineage> from =
-                check.steps().get(at).inputs().stream().map(input -> keys[input]).toList();
+        List<Lineage> from = check.steps().get(at).inputs().stream()
+                .map(input -> keys[input])
+                .toList();
         if (LooseZeros.ariseIn(operator, inputs, result.value())
                 || (from.stream().anyMatch(loose::contains) && LooseZeros.passThrough(operator, result.value()))) {
             loose.add(keys[at]);

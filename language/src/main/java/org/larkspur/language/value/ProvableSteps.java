@@ -59,7 +59,8 @@ final class ProvableSteps {
                 ranges.clear();
             }
             ranges.add(result.full().get(cell));
-            if (ranges.stream().anyMatch(Range::isOpen) && !ranges.stream().allMatch(range -> Double.isFinite(range.size()))) {
+            if (ranges.stream().anyMatch(Range::isOpen)
+                    && !ranges.stream().allMatch(range -> Double.isFinite(range.size()))) {
                 return false;
             }
         }

@@ -132,7 +132,8 @@ class MomentTableTest {
                         new Fragment.Moments(ALL, site.x().column(0), site.x().column(1), RowExpr.ONE));
 
                 assertThat(table.cells().get(0, 0)).isNaN();
-                assertThat(table.sizes().map(sizes -> sizes.get(0, 0)).orElse(0.0)).isZero();
+                assertThat(table.sizes().map(sizes -> sizes.get(0, 0)).orElse(0.0))
+                        .isZero();
             }
         }
     }
