@@ -81,13 +81,15 @@ def _code(column: Column, cell: Any) -> float:
     text = str(cell).strip()
     if not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>"):
         return np.nan
+    # Even a level with the cell's own text is in doubt if another, such as 1.10 beside 1.1, gives the same cell.
+    read_as = _levels_read_as(cell, column)
     if text in (levels := [level.strip() for level in column.levels]):
         return levels.index(text) + 1.0
     if text.lower() in MISSING_CELLS or (column.kind != "text" and text in MISSING_NUMBERS):
         return np.nan
     if column.kind == "text":
         # pandas writes whole numbers as 1.0 where some are missing. 0 is no level's code.
-        known = [level for level in levels if level == text.removesuffix(".0")] or _levels_read_as(cell, column)
+        known = [level for level in levels if level == text.removesuffix(".0")] or read_as
         known += [OTHER] * (OTHER in levels)
         return levels.index(known[0]) + 1.0 if known else 0.0
     try:

@@ -32,6 +32,9 @@ FORMAT = 1
 ROUNDING = 1e-12
 """A column whose variance is less may have only one value, and rounding in its mean."""
 
+TINY = 1e-140
+"""The variance of a column of smaller values may underflow."""
+
 
 @dataclass(kw_only=True, eq=False, repr=False)
 class Estimator(Preparation):
@@ -61,6 +64,7 @@ class Estimator(Preparation):
     @property
     def transforms_(self) -> dict[str, str]:
         """What is done to each column, in words."""
+        self._require_fit()
         return {encoder.variable.name: _encoders.describe(encoder) for encoder in self._encoders}
 
     def save(self, file: str | os.PathLike[str]) -> None:
@@ -109,9 +113,8 @@ class Estimator(Preparation):
                 raise errors.TooFewRows(problem, remedy)
             _arguments.warn(f"left out of the model: {problem}")
         encoders = [encoder for encoder in encoders if encoder.features]
-        blocks = [_fitting_dml(survey.selection, encoder) for encoder in encoders]
-        spreads = survey.answer([optional(f"sum(colVars({block}))") for block in blocks])
-        encoders = survey.run(together(map(_noting_constant, encoders, blocks, spreads)))
+        measured = survey.run(together(_with_spread(survey.selection, encoder) for encoder in encoders))
+        encoders, spreads = [encoder for encoder, _ in measured], [spread for _, spread in measured]
         if refused := [encoder for encoder, spread in zip(encoders, spreads) if not np.isfinite(spread)]:
             require_finite(survey, refused)
             problem = f"at some lender, a few rows make up nearly all the variation in {_names(refused)}"
@@ -227,12 +230,31 @@ def _fitting_dml(selection: Selection, encoder: Encoder) -> str:
     return encoder.features_dml(selection.values(encoder.variable), fitting=True)
 
 
-def _noting_constant(encoder: Encoder, block: str, variance: Matrix) -> Task[Encoder]:
-    if isinstance(encoder, Numeric) and not encoder.indicator and variance < ROUNDING:
-        [mean] = yield from ask(optional(f"mean({block})"))
-        if math.sqrt(abs(variance.item())) < 1e-14 * abs(mean):
-            return replace(encoder, constant=float(mean))
-    return encoder
+def _with_spread(selection: Selection, encoder: Encoder) -> Task[tuple[Encoder, Matrix]]:
+    """The sum of the features' variances, which is NaN if a site refuses it."""
+    blocks = [_fitting_dml(selection, encoder)]
+    if isinstance(encoder, Numeric) and encoder.indicator:
+        blocks.append(_fitting_dml(selection, replace(encoder, indicator=False)))
+    variances = yield [optional(f"sum(colVars({block}))") for block in blocks]
+    if isinstance(encoder, Numeric) and variances[-1] < ROUNDING:
+        encoder = yield from _noting_constant(encoder, blocks[-1], variances[-1].item())
+    return encoder, variances[0]
+
+
+def _noting_constant(encoder: Numeric, block: str, variance: float) -> Task[Numeric]:
+    """The scripts would also take for constant a column whose squares underflow, or that varies in its last two digits."""
+    aggregates = f"mean({block})", f"mean(abs({block}))", f"sum(colVars({block} - mean({block})))"
+    [mean], [size], [exact_variance] = yield list(map(optional, aggregates))
+    name, expression = encoder.variable.name, encoder.variable.expression
+    if 0 < size < TINY:
+        remedy = f'Scale it, as in "({expression}) / {size:.0e}".'
+        raise errors.NumericallyUnstable(f"the values of '{name}' are too small to be squared", remedy)
+    if not math.sqrt(abs(variance)) < 1e-14 * abs(mean):
+        return encoder
+    if encoder.complete and exact_variance > (1e-15 * mean) ** 2:
+        remedy = f'Leave it out of `columns`, or centre it, as in "({expression}) - {mean:.15g}".'
+        raise errors.NumericallyUnstable(f"the values of '{name}' differ only in their last digits", remedy)
+    return replace(encoder, constant=float(mean))
 
 
 def require_finite(survey: Survey, encoders: list[Encoder]) -> None:

@@ -246,8 +246,9 @@ class LinearModel(Estimator):
             with suppress(errors.TooFewRows):
                 return self._solve_with_hessian(survey, args, encoders, values)
         result = self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
-        if "information" in result and shows_dependence(result["information"], result["withheld"]):
-            del self.provenance_
+        dependent = "information" in result and shows_dependence(result["information"], result["withheld"])
+        if dependent or "unique: FALSE" in result.printed:
+            self._forget_fit()
             raise errors.NumericallyUnstable("the columns do not determine the coefficients", UNSTABLE)
 
     def _solve_with_hessian(

@@ -154,4 +154,8 @@ def _body(script: Script, args: Arguments | None, force: Mapping[str, str] | Non
     if not isinstance(script, str) or (script.endswith(".dml") and "\n" not in script):
         script = Path(script).read_text(encoding="utf-8")
     plain = {name: value.item() if isinstance(value, np.generic) else value for name, value in (args or {}).items()}
+    for value in plain.values():
+        # The coordinator makes this check only of what fits 64 bits.
+        if isinstance(value, int) and value.bit_length() >= 64 and float(value) != value:
+            raise errors.ScriptError(f"the whole number {value} would lose its last digits", "Give it as a float.")
     return {"script": script, "args": plain, "force": dict(force or {})}

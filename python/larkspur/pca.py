@@ -50,7 +50,9 @@ class PCA(Estimator):
         self.n_components_ = len(self.components_)
         self.explained_variance_ = result["variances"][:, 0]
         self.explained_variance_ratio_ = result["shares"][:, 0]
-        constants = [getattr(encoder, "constant", None) or 0 for encoder in encoders for _ in encoder.features]
+        constants = [
+            0 if at else getattr(one, "constant", None) or 0 for one in encoders for at in range(len(one.features))
+        ]
         self.mean_, self.scale_ = result["scaling"][0] + constants, result["scaling"][1]
         return self
 

@@ -140,6 +140,8 @@ def correlation(client: "Client", dataset: str, columns: Columns = None, *, wher
         if not any(constant):
             raise
         matrix = _correlations(survey, values, np.where(constant, np.nan, missing).tolist())
+    if np.isinf(matrix).any():
+        raise errors.NumericallyUnstable("a column's values are too small to be squared", "Scale it by a power of ten.")
     names = [variable.name for variable in variables]
     return labelled(matrix, names, names)
 

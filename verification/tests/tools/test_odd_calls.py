@@ -35,14 +35,19 @@ def _loans(rows: int = 3000) -> pd.DataFrame:
     }
     gaps = random.random(rows) < 0.2
     named = {name: np.where(gaps, np.nan, random.normal(at, 1, rows)) for at, name in enumerate(NAMES)}
-    return pd.DataFrame(columns | named)
+    grade, home = random.choice(["1.1", "1.10", "2"], rows), random.choice(["lease", "own", "rent"], rows)
+    rare = (grade == "2") & (home == "rent") & (random.random(rows) < 0.95)
+    heavy = np.arange(rows) == 2500
+    later = {"grade": grade, "home": np.where(rare, "own", home), "units": np.where(heavy, 900, 1)}
+    later |= {"size": np.where(heavy, 30, random.normal(size=rows)), "cost": np.where(heavy, 0, random.normal(size=rows))}
+    return pd.DataFrame(columns | named | later)
 
 
 LOANS = _loans()
 
 
 def _column(name: str) -> dict:
-    if name in ("status", "arrears", "zip"):
+    if name in ("status", "arrears", "zip", "grade", "home"):
         return {"name": name, "kind": "text", "levels": sorted(set(LOANS[name]))}
     return {"name": name, "kind": "date" if name in ("opened", "closed", "due") else "number"}
 
@@ -179,3 +184,65 @@ def test_a_ridges_approximate_errors_are_those_of_the_penalized_estimate(client,
     monkeypatch.setattr(larkspur._estimator.Estimator, "_pairs_are_common", lambda *_: False)
     approximate = Ridge(1e4, client=client).fit("loans", "claims", ["x", "z + x"]).summary()
     assert_allclose(approximate.approximate_std_error, exact.std_error, rtol=1e-2)
+
+
+SPANNING = '(grade == "2") + 2 * (home == "rent")'
+"""Follows from two levels that have only a few rows in common."""
+
+
+@pytest.mark.parametrize("model", [LogisticRegression(penalty=None), Ridge(0), GLM("poisson")], ids=repr)
+def test_columns_that_depend_on_each_other_across_a_withheld_block_are_refused(client, model):
+    model.set_params(client=client)
+    for columns in (["x", "grade", "home"], ["x", "grade", "home", f"{SPANNING} + z / 10"]):
+        assert model.fit("loans", "y", columns).result_["withheld"].any()
+    with pytest.raises(errors.NumericallyUnstable, match="do not determine the coefficients"):
+        model.fit("loans", "y", ["x", "grade", "home", SPANNING])
+
+
+def test_a_row_that_outweighs_the_rest_neither_hides_nor_feigns_a_dependence(client):
+    model, columns = GLM(client=client), ["size", "grade", "home"]
+    assert model.fit("loans", "cost", columns, sample_weight="units").result_["withheld"][0, 0]
+    with pytest.raises(errors.NumericallyUnstable, match="do not determine the coefficients"):
+        model.fit("loans", "cost", [*columns, SPANNING], sample_weight="units")
+
+
+def test_a_fit_that_fails_leaves_nothing_of_the_last(client):
+    model = Ridge(client=client).fit("loans", "y", ["x"])
+    with pytest.raises(ValueError, match="cannot also be among the columns"):
+        model.fit("loans", "y", ["y"])
+    for use in (lambda: model.transforms_, lambda: model.predict(LOANS), model.summary):
+        with pytest.raises(ValueError, match="not fitted"):
+            use()
+
+
+@pytest.mark.parametrize("column", ["x * 1e-200", "(1 + even) * 1e-200", "1e7 + even * 1e-7"])
+def test_a_column_that_varies_is_not_taken_for_a_constant(client, column):
+    with pytest.raises(errors.NumericallyUnstable, match="the values of"):
+        GLM(client=client).fit("loans", "claims", [column])
+    with pytest.raises(errors.NumericallyUnstable, match="the values of"):
+        PCA(client=client).fit("loans", columns=["z", column])
+
+
+def test_no_correlation_is_infinite(client):
+    with pytest.raises(errors.NumericallyUnstable, match="too small to be squared"):
+        client.correlation("loans", ["claims", "x * 1e-200"])
+
+
+def test_a_constant_with_gaps_leaves_only_their_indicator(client):
+    fee, gaps = "fee + 0 * acct", LOANS.acct.isna()
+    model = GLM(missing_indicator=True, client=client).fit("loans", "x", [fee])
+    assert_allclose(model.predict(LOANS), LOANS.x.groupby(gaps).transform("mean"), atol=1e-9)
+    assert_allclose(PCA(1, missing_indicator=True, client=client).fit("loans", columns=[fee]).mean_, [0.1, gaps.mean()])
+
+
+def test_a_number_that_two_levels_would_give_is_refused_though_it_is_spelled_as_one(client):
+    model = Ridge(client=client).fit("loans", "x", ["grade"])
+    with pytest.raises(ValueError, match="could be 1.1 or 1.10"):
+        model.predict({"grade": [1.10]})
+    assert model.predict({"grade": [2.0]}) == model.predict({"grade": ["2"]})
+
+
+@pytest.mark.parametrize("whole", [2**53 + 1, 2**63 + 1, -(2**64) - 1])
+def test_a_whole_argument_is_never_rounded(client, whole):
+    with pytest.raises(errors.ScriptError, match="would lose its last digits"):
+        client.run('write(as.matrix($id), "id")', {"id": whole})

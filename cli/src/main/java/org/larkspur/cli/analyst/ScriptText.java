@@ -1,6 +1,7 @@
 package org.larkspur.cli.analyst;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
 import picocli.CommandLine.Parameters;
 
 /** A script with its arguments, as given on the command line. */
@@ -38,8 +41,8 @@ final class ScriptText {
 
     /** Double quotes keep something that looks like a number as text. */
     static Object valueOf(String text) {
-        if (WHOLE.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE) {
-            return Long.valueOf(text);
+        if (WHOLE.matcher(text).matches()) {
+            return whole(text);
         }
         if (DECIMAL.matcher(text).matches()) {
             return Double.valueOf(text);
@@ -48,5 +51,21 @@ final class ScriptText {
             return Boolean.valueOf(text);
         }
         return QUOTED.matcher(text).matches() ? text.substring(1, text.length() - 1) : text;
+    }
+
+    /** The interpreter refuses a Long that a double would round, but cannot tell that of a longer number. */
+    private static Object whole(String text) {
+        BigInteger exact = new BigInteger(text);
+        if (exact.bitLength() < Long.SIZE) {
+            return exact.longValue();
+        }
+        double rounded = exact.doubleValue();
+        if (Double.isInfinite(rounded)
+                || !new BigDecimal(rounded).toBigInteger().equals(exact)) {
+            throw new CommandFailure(
+                    Exit.BAD_SCRIPT,
+                    "the whole number " + text + " would lose its last digits. Add .0 to have it rounded.");
+        }
+        return rounded;
     }
 }

@@ -46,6 +46,8 @@ class PooledRunTest {
     void aWholeArgumentThatADoubleCannotHoldIsRefusedHoweverManyItsDigits() throws IOException {
         run("print($id)", "id=9007199254740993").failed(Exit.BAD_SCRIPT, "whole number");
         run("print($id)", "id=1234567890123456789").failed(Exit.BAD_SCRIPT, "whole number");
+        run("print($id)", "id=18446744073709551617").failed(Exit.BAD_SCRIPT, "whole number");
+        run("print($id)", "id=18446744073709551616").succeeded();
     }
 
     @Test

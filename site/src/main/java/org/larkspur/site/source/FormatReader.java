@@ -18,8 +18,11 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
     private static final Pattern FORMATTED_VALUE =
             Pattern.compile("[-+]?\\p{Sc}? ?\\d[\\d,.]* ?[%\\p{Sc}]?|\\d{1,2}[-/.]\\d{1,2}[-/.]\\d{2,4}( .*)?");
 
-    /** @param kind cells that the file stores as this kind need no decoding */
-    record Field(String name, Column.Kind kind, Decoder decoder) {}
+    /**
+     * @param kind cells that the file stores as this kind need no decoding
+     * @param listed the values that the schema names, as levels or as rare
+     */
+    record Field(String name, Column.Kind kind, Set<String> listed, Decoder decoder) {}
 
     interface Decoder {
         /** @throws ImportException with what the text is not, such as "a number", and never with the text */

@@ -27,6 +27,8 @@ final class ParquetReader extends FormatReader {
     private static final Pattern OTHER_NUMBER = Pattern.compile("DOUBLE|FLOAT|DECIMAL\\(\\d+,\\d+\\)|\"?NULL\"?");
     /** What pandas adds, unasked, to a frame that was shuffled or filtered. */
     private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__");
+    /** As DuckDB spells bytes: in printable ASCII, and never with a quote. */
+    private static final Pattern ESCAPED = Pattern.compile("(?=.*\\\\x)[ -&(-~]+");
     /** Rows are turned from columns in tiles that stay in the processor's cache. */
     private static final int TILE_ROWS = 128;
 
@@ -71,10 +73,29 @@ final class ParquetReader extends FormatReader {
     private String select(Field field) {
         Stored column = stored.get(field.name());
         if (needsDecoding(field)) {
-            return "coalesce(" + column.reference + "::VARCHAR, '')";
+            return "coalesce(" + text(column, field) + ", '')";
         }
         String number = field.kind() == Column.Kind.DATE ? days(column) : column.reference + "::DOUBLE";
         return "coalesce(" + number + ", 'NaN'::DOUBLE)";
+    }
+
+    /**
+     * Hive and Impala store strings as plain bytes. Bytes that are not UTF-8 are escaped, as in \xFC. Earlier releases
+     * escaped all beyond ASCII, and a schema that they drafted keeps its meaning.
+     */
+    private static String text(Stored column, Field field) {
+        String escaped = column.reference + "::VARCHAR";
+        if (!column.type.equals("BLOB")) {
+            return escaped;
+        }
+        String decoded = "coalesce(try(decode(" + column.reference + ")), " + escaped + ")";
+        String listed = field.listed().stream()
+                .filter(ESCAPED.asMatchPredicate())
+                .map(value -> "'" + value.strip() + "'")
+                .collect(Collectors.joining(", "));
+        return listed.isEmpty()
+                ? decoded
+                : "CASE WHEN trim(" + escaped + ") IN (" + listed + ") THEN " + escaped + " ELSE " + decoded + " END";
     }
 
     /** DuckDB gives no epoch for an endless date, and would round the last nanosecond of a day into the next. */

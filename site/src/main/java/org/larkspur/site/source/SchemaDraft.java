@@ -179,7 +179,7 @@ public final class SchemaDraft {
     }
 
     private static FormatReader.Field observing(String name, Column.Kind kind, Consumer<String> observer) {
-        return new FormatReader.Field(name, Column.Kind.TEXT, text -> {
+        return new FormatReader.Field(name, Column.Kind.TEXT, Set.of(), text -> {
             if (!Decoders.isMissing(text, kind)) {
                 observer.accept(text);
             }

@@ -3,6 +3,7 @@ package org.larkspur.site.source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -72,7 +73,9 @@ public final class SourceFiles {
 
         private FormatReader.Field fieldOf(Column column) {
             Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
-            return new FormatReader.Field(column.name(), column.kind(), Decoders.of(column, rare));
+            Set<String> listed = new HashSet<>(rare);
+            listed.addAll(column.levels());
+            return new FormatReader.Field(column.name(), column.kind(), listed, Decoders.of(column, rare));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -134,6 +135,17 @@ class SourceFilesTest {
         assertThatThrownBy(() -> read(twice, flat)).hasMessageContaining("column 'rate' appears twice");
     }
 
+    @Test
+    void columnsBehindNestedOnesAndWithOddNamesKeepTheirValues() throws Exception {
+        Path file = parquet("""
+                SELECT [[1], [2, 3]] AS lists, 4 AS "#1", MAP {'key': {'a': [5]}} AS pairs, 6 AS "a.b", 7 AS key,
+                       [{'key': 8}] AS records, 9 AS "it's ""@""\", 10 AS file_row_number""", "snappy");
+        SchemaFile flat = new SchemaFile(List.of(), List.of("lists", "pairs", "records"), Map.of(), List.of());
+        assertThat(SourceFiles.open(file, flat).columns())
+                .containsExactly("#1", "a.b", "it's \"@\"", "file_row_number");
+        assertThat(read(file, flat)).isEqualTo(Map.of(7L, List.of(4.0, 6.0, 9.0, 10.0)));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"DATE", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMPTZ", "VARCHAR"})
     void anEndlessDateIsLaterOrEarlierThanAllOthersAndIsNotMissing(String type) throws Exception {
@@ -152,6 +164,32 @@ class SourceFilesTest {
     void aTimeInNanosecondsIsTheSameInBothFormats(String time) throws Exception {
         assertThat(read(parquet("SELECT 1 AS key, '" + time + "'::TIMESTAMP_NS AS due", "snappy"), DUE))
                 .isEqualTo(read(csv("key,due\n1," + time), DUE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Zürich;O'Brien", "Z\\xC3\\xBCrich;O\\x27Brien", "Z\\xC3\\xBCrich;O'Brien"})
+    void stringsThatAreStoredAsBytesMatchTheirLevelsAndThoseOfEarlierDrafts(String spellings) throws Exception {
+        Path file = parquet("""
+                SELECT * FROM (VALUES (1, encode('Zürich')), (2, encode('O''Brien')), (3, 'K\\xF6ln'::BLOB),
+                                      (4, encode('Genève')), (5, NULL)) t(key, city)""", "snappy");
+        List<String> levels = List.of((spellings + ";K\\xF6ln;" + SchemaFile.OTHER).split(";", -1));
+        SchemaFile schema = new SchemaFile(
+                List.of(new Column("city", Column.Kind.TEXT, levels)),
+                List.of(),
+                Map.of("city", Set.of(SchemaFile.ANY)),
+                List.of());
+        assertThat(read(file, schema))
+                .isEqualTo(Map.of(
+                        1L,
+                        List.of(1.0),
+                        2L,
+                        List.of(2.0),
+                        3L,
+                        List.of(3.0),
+                        4L,
+                        List.of(4.0),
+                        5L,
+                        List.of(Double.NaN)));
     }
 
     @Test
