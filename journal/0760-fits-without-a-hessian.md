@@ -7,7 +7,7 @@ by 2e-8.
 which was the intercept.
 
 **Fix.** The client looks for a singular set of columns among the blocks of the information matrix that the sites released, and raises
-`NumericallyUnstable`. A dependence that spans a withheld block cannot be seen. For least squares, `glm.dml` takes the label's mean out first. Also,
+`NumericallyUnstable`. A dependence that spans a withheld block is found [in another way](1230-a-dependence-across-a-withheld-block.md). For least squares, `glm.dml` takes the label's mean out first. Also,
 `examples/logistic-irls.dml` no longer prints that it has converged whatever happened.
 
 **Test.** The two tests named `test_a_fit_without_a_hessian_...`, in `test_rough_data.py`.

@@ -6,7 +6,7 @@ The outside review ended with leads that had no case. This gives each its verdic
 |---|---|---|
 | A scorecard leaves out the offset | mended, [0536](0536-no-parameter-is-passed-over.md) | `test_a_scorecards_parts_add_up_with_an_offset` |
 | A weight of 1 changes a ridge's errors | mended there, and without a Hessian in [1136](1136-a-ridges-approximate-errors.md) | `test_a_weight_of_one_changes_no_standard_error` |
-| Collinear columns without a Hessian | mended, [0760](0760-fits-without-a-hessian.md), unless the dependence spans a withheld block. The coefficients are then one of the solutions | `test_a_fit_without_a_hessian_refuses_columns_that_depend_on_each_other` |
+| Collinear columns without a Hessian | mended, [0760](0760-fits-without-a-hessian.md), and across a withheld block in [1230](1230-a-dependence-across-a-withheld-block.md) | `test_a_fit_without_a_hessian_refuses_columns_that_depend_on_each_other` |
 | A label near 1e6 | mended there | `test_a_fit_without_a_hessian_is_exact_for_a_label_far_from_zero` |
 | `Zürich` under `LC_ALL=C` | was open, and hid a wrong answer: [1131](1131-arguments-under-the-c-locale.md) | there |
 | `Income` stands in for `bureau.Income` | mended | `test_one_column_does_not_stand_in_for_another` |
@@ -16,7 +16,7 @@ The outside review ended with leads that had no case. This gives each its verdic
 | The first version is a hard link | mended, [0507](0507-a-rebuild-gives-what-was-published.md): the site keeps a copy, and checks its digest | `RecoveryTest` |
 | Quoting of column names | no name reaches a script, but expressions misread some: [1132](1132-names-and-dates-in-expressions.md) | there |
 | Parquet: `infinity`, `A` beside `a` | were open: [1130](1130-parquet-names-and-dates.md) | there |
-| Parquet of other types | times, intervals, lists, structures and bytes are drafted as text, and the draft shows it. Bytes beyond ASCII appear escaped | by hand |
+| Parquet of other types | times, intervals, lists, structures and bytes are drafted as text, and the draft shows it. Bytes beyond ASCII were escaped: [1231](1231-parquet-strings-as-bytes.md) | by hand |
 | Signs of `svd(t(X))`; pooled order, keys and empty cohorts | mended, [0539](0539-a-pooled-run-pairs-rows-as-a-cluster-does.md) | `PooledRunTest` |
 | `ifRefused` around `table`; unused values; 1 x 1 matrices; `fold` after a wrong guess | mended, [0624](0624-failures-that-wait-for-a-use.md) | `cases/meanings.dml` |
 | Transposed text columns | mended, [0541](0541-levels-of-transposed-columns.md) | `TextLevelsTest` |

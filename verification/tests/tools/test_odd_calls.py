@@ -38,8 +38,9 @@ def _loans(rows: int = 3000) -> pd.DataFrame:
     grade, home = random.choice(["1.1", "1.10", "2"], rows), random.choice(["lease", "own", "rent"], rows)
     rare = (grade == "2") & (home == "rent") & (random.random(rows) < 0.95)
     heavy = np.arange(rows) == 2500
-    later = {"grade": grade, "home": np.where(rare, "own", home), "units": np.where(heavy, 900, 1)}
-    later |= {"size": np.where(heavy, 30, random.normal(size=rows)), "cost": np.where(heavy, 0, random.normal(size=rows))}
+    later = {"grade": grade, "home": np.where(rare, "own", home)}
+    for name, outlier, least in (("units", 100, 0.5), ("size", 30, -2), ("cost", 0, -2)):
+        later[name] = np.where(heavy, outlier, random.uniform(least, 2, rows))
     return pd.DataFrame(columns | named | later)
 
 
