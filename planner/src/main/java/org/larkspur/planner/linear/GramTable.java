@@ -17,6 +17,7 @@ public final class GramTable {
 
     private final double[] cells;
     private final Optional<Matrix> balances;
+    private final BalancedCells balanced;
     private final int width;
     private final Axis left;
     private final Axis right;
@@ -34,6 +35,7 @@ public final class GramTable {
         this.left = Axis.of(coverage.left(), table.leftPivot());
         this.right = Axis.of(coverage.right(), table.rightPivot());
         this.symmetric = coverage.key().left().equals(coverage.key().right());
+        this.balanced = new BalancedCells(table.cells(), balances, symmetric);
         this.weighted = !coverage.key().weight().equals(RowExpr.ONE);
     }
 
@@ -61,13 +63,18 @@ public final class GramTable {
         void add(int first, int second, double value, double pivots, boolean fractional);
     }
 
-    /** The weighted sum over the rows of each first line times each second line, or only of those that face. */
-    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, CellSink sink) {
+    /**
+     * The weighted sum over the rows of each first line times each second line, or only of those that face.
+     *
+     * @param sizesTerms whether the sink is also told the size of the terms that have a fractional coefficient
+     */
+    void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, boolean sizesTerms, CellSink sink) {
         if (symmetric && second.length < first.length) {
             contract(
                     second,
                     first,
                     diagonal,
+                    sizesTerms,
                     (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
             return;
         }
@@ -80,11 +87,16 @@ public final class GramTable {
         double[] totals = new double[second.length];
         Arrays.setAll(totals, j -> dot(second[j], offsets[j], ofOnes));
         double[] sums = new double[width];
+        double[] rounded = new double[width];
         for (int i = 0; i < first.length; i++) {
             Arrays.fill(sums, 0);
+            Arrays.fill(rounded, 0);
             LinearColumn line = first[i];
             for (int e = 0; e < line.index().length; e++) {
                 addRow(left.position[line.index()[e]], line.coef()[e], sums);
+                if (sizesTerms && line.coef()[e] % 1 != 0) {
+                    addSizes(left.position[line.index()[e]], line.coef()[e], rounded);
+                }
             }
             double offset = left.offsetOf(line);
             double ownTerms = left.termsOf(line);
@@ -94,9 +106,56 @@ public final class GramTable {
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 // The script's rows would each have been rounded at the size of their terms, alike or at random.
                 double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
-                        + ownTerms * (Math.abs(totals[j]) + norms[j]);
+                        + ownTerms * (Math.abs(totals[j]) + norms[j])
+                        + (sizesTerms ? roundedTerms(second[j], sums, rounded) : 0);
                 boolean fractional = ownFractions || fractions[j];
-                sink.add(i, j, dot(second[j], offsets[j], sums), Double.isNaN(pivots) ? 0 : pivots, fractional);
+                double value = dot(second[j], offsets[j], sums);
+                pivots +=
+                        value == 0 && line.slopes() != 0 && second[j].slopes() != 0 ? roundedTerms(line, second[j]) : 0;
+                sink.add(i, j, value, Double.isNaN(pivots) ? 0 : pivots, fractional);
+            }
+        }
+    }
+
+    /**
+     * The size of the terms with fractions that two lines take from the table. They may cancel to exactly zero in a perturbed run
+     * too. Two levels of one column have no such terms, and keep their true zero.
+     */
+    private double roundedTerms(LinearColumn one, LinearColumn other) {
+        double size = 0;
+        for (int e = 0; e < one.index().length; e++) {
+            int row = left.position[one.index()[e]] * width;
+            for (int f = 0; f < other.index().length; f++) {
+                double term = one.coef()[e] * other.coef()[f] * cells[row + right.position[other.index()[f]]];
+                size += Double.isFinite(term) && term != Math.rint(term) ? Math.abs(term) : 0;
+            }
+        }
+        return size;
+    }
+
+    interface SizeSink {
+        void add(int first, int second, double size);
+    }
+
+    /** For each first line and each second line, or only those that face: the size of the whole terms that balance between them. */
+    void balancesBetween(LinearColumn[] first, LinearColumn[] second, boolean diagonal, SizeSink sink) {
+        if (symmetric && second.length < first.length) {
+            balancesBetween(second, first, diagonal, (j, i, size) -> sink.add(i, j, size));
+            return;
+        }
+        double[] sizes = new double[width];
+        for (int i = 0; i < first.length && !balanced.isEmpty(); i++) {
+            Arrays.fill(sizes, 0);
+            for (int e = 0; e < first[i].index().length; e++) {
+                balanced.addRow(left.position[first[i].index()[e]], first[i].coef()[e], sizes);
+            }
+            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
+                double size = 0;
+                for (int e = 0; e < second[j].index().length; e++) {
+                    size += Math.abs(second[j].coef()[e])
+                            * sizes[right.position[second[j].index()[e]]];
+                }
+                sink.add(i, j, Double.isFinite(size) ? size : 0);
             }
         }
     }
@@ -142,16 +201,6 @@ public final class GramTable {
         return Arrays.stream(one.index())
                 .allMatch(row -> Arrays.stream(other.index())
                         .allMatch(col -> cells[left.position[row] * width + right.position[col]] == 0));
-    }
-
-    /** Under a weight a site multiplies three factors in its own order, so a large column scales a product up as a coefficient does. */
-    double[] levelsUnderWeight(LinearColumn[] lines, boolean first) {
-        return weighted
-                ? Arrays.stream(sizesOf(lines, first))
-                        .mapToDouble(RowSizes.Size::added)
-                        .map(level -> Double.isFinite(level) ? level : 0)
-                        .toArray()
-                : new double[lines.length];
     }
 
     /** @param first whether the lines are over the table's left atom */
@@ -234,6 +283,23 @@ public final class GramTable {
                 sums[col] += factor * cells[first + col];
             }
         }
+    }
+
+    private void addSizes(int row, double factor, double[] sizes) {
+        for (int col = 0; col < sizes.length; col++) {
+            sizes[col] += Math.abs(factor * cells[row * width + col]);
+        }
+    }
+
+    /** Where they cancel, what is left is a few of their last places. It may well be the same under a perturbed run's coefficients. */
+    private double roundedTerms(LinearColumn line, double[] sums, double[] roundedInSums) {
+        double size = 0;
+        for (int e = 0; e < line.index().length; e++) {
+            int at = right.position[line.index()[e]];
+            double coef = line.coef()[e];
+            size += Math.abs(coef) * Math.max(roundedInSums[at], coef % 1 == 0 ? 0 : Math.abs(sums[at]));
+        }
+        return Double.isFinite(size) ? size : 0;
     }
 
     private double dot(LinearColumn line, double offset, double[] sums) {
