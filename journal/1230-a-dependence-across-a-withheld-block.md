@@ -17,4 +17,4 @@ The verdict is printed. As an output it made the accuracy check refuse sound fit
 `test_a_row_that_outweighs_the_rest_neither_hides_nor_feigns_a_dependence`, in `test_odd_calls.py`.
 
 **Cost.** Only where a cell is withheld between two features that no penalty holds: 7 to 30 more round trips on fits of 8 to 34 features, which is a
-tenth to a third more. A fit with an L1 penalty is not searched, and like scikit-learn's gives one solution where there are several.
+tenth to a third more, and two thirds more with a partner's label. A fit with an L1 penalty is not searched, and like scikit-learn's gives one solution where there are several.
