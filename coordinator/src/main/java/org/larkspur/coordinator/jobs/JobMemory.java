@@ -41,6 +41,8 @@ final class JobMemory {
     private long used;
     private long overdrafts;
     private Account overdrawn;
+    /** The job from which the present overdraft was taken. It may stay beyond its analyst's share meanwhile. */
+    private Account gaveWay;
 
     JobMemory(long limitBytes) {
         this(limitBytes, Runtime.getRuntime().maxMemory() / 8 * 5);
@@ -116,6 +118,7 @@ final class JobMemory {
                 if (overdrawn == null) {
                     grantOverdraft();
                 } else if (mayTakeOver(account)) {
+                    gaveWay = overdrawn;
                     overdraw(account);
                 }
                 if (overdrawn != account) {
@@ -124,7 +127,10 @@ final class JobMemory {
                 }
             }
         } finally {
-            waiting.remove(account);
+            if (waiting.remove(account) && account == overdrawn) {
+                // Only now can the others tell whether they may take over.
+                notifyAll();
+            }
         }
         add(account, more);
     }
@@ -143,10 +149,13 @@ final class JobMemory {
 
     /**
      * A job that is beyond only its analyst's share takes none of the heap's room for an overdraft. That room then goes to
-     * an analyst who holds less, and the job waits like any other if it grows again.
+     * an analyst who holds less. What the job needs is not known until it has woken and taken it.
      */
     private boolean mayTakeOver(Account account) {
-        return used <= roomForLargeJobs() && account.share.held < overdrawn.share.held && mayOverdraw(account);
+        return !waiting.contains(overdrawn)
+                && used <= roomForLargeJobs()
+                && account.share.held < overdrawn.share.held
+                && mayOverdraw(account);
     }
 
     private void overdraw(Account account) {
@@ -167,6 +176,7 @@ final class JobMemory {
         long own = share.held + more - (excused == null || excused.share != share ? 0 : excused.held);
         boolean onlyJob = share.held == account.held;
         return onlyJob
+                || account == gaveWay
                 || own <= roomForLargeJobs() - all
                 || (isSmall(holding)
                         && share.heldBySmallJobs + more <= limit / SMALL_JOBS_THAT_FIT * SMALL_JOBS_BEYOND_A_SHARE);
@@ -191,6 +201,7 @@ final class JobMemory {
         boolean settled = account == overdrawn && (account.held == 0 || fits(account, account.held));
         if (settled) {
             overdrawn = null;
+            gaveWay = null;
         }
         if (settled || more < 0) {
             notifyAll();

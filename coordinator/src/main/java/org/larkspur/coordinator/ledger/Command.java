@@ -33,8 +33,9 @@ public sealed interface Command {
     record Fail(JobId job, long time) implements Command {}
 
     /**
-     * Brings back one piece of a document of a job that has ended, at the coordinators that lack it. It has no effect where
-     * the job has ended otherwise, or has that piece. So it may be repeated, and holds in any leader term.
+     * Brings back one piece of a document of a job that has ended, at the coordinators that lack it. Where the job has
+     * ended otherwise, or has that piece, it only starts the job's retention anew. So it may be repeated, and holds in any
+     * leader term.
      */
     record Restore(Job job, Document document, int index) implements Command {}
 

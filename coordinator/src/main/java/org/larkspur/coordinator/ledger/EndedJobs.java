@@ -57,7 +57,7 @@ final class EndedJobs {
         bytes += row.bytes();
     }
 
-    /** To make way for a longer row of the same job. */
+    /** To make way for a later row of the same job. */
     void remove(Row row) {
         Share share = shares.get(row.job().analyst());
         share.rows.removeLastOccurrence(row);

@@ -34,6 +34,11 @@ final class JobTable {
             return documents.getOrDefault(document, List.of()).stream();
         }
 
+        /** The report is written, and restored, last. The documents of a job that has one never change. */
+        boolean isWhole() {
+            return documents.containsKey(Document.REPORT);
+        }
+
         Row without(Document document) {
             Map<Document, List<Extent>> rest = new HashMap<>(documents);
             rest.remove(document);
@@ -229,17 +234,17 @@ final class JobTable {
                     .filter(holder -> !holder.id().equals(job.id()))
                     .isPresent();
             write(reused ? job.withoutRequestId() : job, Map.of(), entry.attachments());
-        } else if (row != null
-                && isPartlyRestored(row, job)
-                && row.extents(restore.document()).count() == restore.index()) {
+        } else if (row != null) {
+            boolean isNext = isPartlyRestored(row, job)
+                    && row.extents(restore.document()).count() == restore.index();
+            // Written anew even where it is whole, so that every ledger forgets it at the same entry.
             ended.remove(row);
-            write(row.job(), row.documents(), entry.attachments());
+            write(row.job(), row.documents(), isNext ? entry.attachments() : Map.of());
         }
     }
 
-    /** The report is restored last, and a job that has one never changes. */
     private static boolean isPartlyRestored(Row row, Job job) {
-        return row.job().hasEndedAs(job) && !row.documents().containsKey(Document.REPORT);
+        return row.job().hasEndedAs(job) && !row.isWhole();
     }
 
     private Stream<Row> rows() {

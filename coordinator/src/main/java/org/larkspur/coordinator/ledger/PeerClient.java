@@ -26,7 +26,7 @@ final class PeerClient implements Closeable {
     private static final Duration DEADLINE = Duration.ofSeconds(5);
 
     /** A large call gets the time that this rate needs, for as long as the peer answers other calls. */
-    private static final int LEAST_BYTES_PER_MILLI = 100;
+    static final int LEAST_BYTES_PER_MILLI = 100;
 
     private final String peer;
     private final InetSocketAddress address;

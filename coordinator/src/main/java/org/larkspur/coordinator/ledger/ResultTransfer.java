@@ -26,7 +26,7 @@ final class ResultTransfer {
     private static final Duration BETWEEN_OFFERS = Duration.ofMillis(200);
     private static final int MOST_OFFERS = 25;
 
-    /** Less than a caller waits. */
+    /** Less than a caller waits. A large piece gets more, as a large call does. */
     private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(4);
 
     /** The report comes last, so that no job is shown without its outputs. */
@@ -46,11 +46,11 @@ final class ResultTransfer {
         this.append = append;
     }
 
-    /** Returns once that peer has every job which had ended here at the call, and which can still be read. */
+    /** Returns once that peer has every job which had ended here at the call, and which can still be read in full. */
     void giveTo(PeerClient peer) throws IOException, InterruptedException {
         List<Job> ended = machine.table().image().rows().stream()
+                .filter(JobTable.Row::isWhole)
                 .map(JobTable.Row::job)
-                .filter(Job::hasEnded)
                 .toList();
         for (int from = 0; from < ended.size(); from += OFFERS_IN_A_CALL) {
             List<Job> given = new ArrayList<>();
@@ -130,8 +130,9 @@ final class ResultTransfer {
     }
 
     private boolean commitHere(LedgerEntry entry) throws InterruptedException {
+        long millis = COMMIT_PATIENCE.toMillis() + entry.attachedBytes() / PeerClient.LEAST_BYTES_PER_MILLI;
         try {
-            append.apply(entry).get(COMMIT_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            append.apply(entry).get(millis, TimeUnit.MILLISECONDS);
             return true;
         } catch (ExecutionException | TimeoutException _) {
             return false;

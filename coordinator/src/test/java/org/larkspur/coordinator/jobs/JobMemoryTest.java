@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
@@ -185,6 +186,38 @@ class JobMemoryTest {
         }
 
         assertThat(goesAhead(ofAnyone(), CELLS / 2)).isTrue();
+    }
+
+    @Test
+    void aJobThatGaveUpTheOverdraftGoesOnWhileTheHeapHasRoom() {
+        startGreedy(CELLS / 4);
+        JobMemory.Account beyondItsShare = memory.open(GREEDY);
+        assertThat(goesAhead(beyondItsShare, CELLS / 10)).isTrue();
+        assertThat(goesAhead(ofAnyone(), CELLS)).isTrue();
+
+        assertThat(goesAhead(beyondItsShare, CELLS / 5)).isTrue();
+        assertThat(goesAhead(memory.open(GREEDY), CELLS / 10)).isFalse();
+        assertThat(goesAhead(beyondItsShare, CELLS / 2)).isFalse();
+    }
+
+    @Test
+    void theOverdraftIsNotTakenFromAJobThatHasYetToWakeUp() throws Exception {
+        JobMemory.Account first = ofAnyone();
+        first.hold(this, CELLS);
+        JobMemory.Account next = ofAnyone();
+        next.hold(this, CELLS / 10);
+        assertThat(goesAhead(next, CELLS)).isFalse();
+        JobMemory.Account later = ofAnyone();
+        later.beforeWaiting(() -> Thread.currentThread().interrupt());
+
+        // Under the lock no waiting thread can wake. Each call ends where it would wait.
+        synchronized (memory) {
+            first.close();
+            assertThatThrownBy(() -> later.hold(this, CELLS)).isInstanceOf(InterruptedException.class);
+            assertThatThrownBy(() -> later.hold(this, CELLS)).isInstanceOf(InterruptedException.class);
+        }
+
+        askers.getLast().join();
     }
 
     @Test

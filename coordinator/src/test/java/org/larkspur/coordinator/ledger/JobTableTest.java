@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
@@ -199,6 +201,30 @@ class JobTableTest {
 
         assertThat(table.row(JOB)).contains(ended);
         assertThat(table.lacks(LOST)).isFalse();
+    }
+
+    /** Or those that had it would forget it first, and the ledgers would differ again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredJobIsKeptAsLongWhereItWasAsWhereItWasLacking(boolean hadIt) throws IOException {
+        table = new JobTable(JobTable.Image.EMPTY, new Retention(Duration.ofSeconds(100), 100, 1000, 1), packs);
+        apply(new Command.Age(1));
+        if (hadIt) {
+            restore(Document.REQUEST, 0, "script");
+            restore(Document.REPORT, 0, "report");
+        }
+        end("other", 9, "x");
+        apply(new Command.Age(60_000));
+
+        restore(Document.REQUEST, 0, "script");
+        restore(Document.REPORT, 0, "report");
+
+        assertThat(kept()).containsExactly("other", "job");
+        apply(new Command.Age(100_000));
+        assertThat(kept()).containsExactly("job");
+        assertThat(table.row(JOB).orElseThrow().extents().map(Extent::length)).containsExactly(6, 6);
+        apply(new Command.Age(1));
+        assertThat(kept()).isEmpty();
     }
 
     private void restore(Document document, int index, String piece) throws IOException {

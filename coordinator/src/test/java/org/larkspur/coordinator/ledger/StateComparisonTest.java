@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
@@ -114,6 +116,25 @@ class StateComparisonTest {
                     node.ada().assertDrawn(id.name(), seed, 3000);
                 }
             }
+        }
+    }
+
+    /** As is left if the only coordinator that had the job loses its disk while it gives it to the others. */
+    @Test
+    void aJobThatNoLedgerHasInFullDoesNotKeepAnOutvotedOneServing() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Job half = new Job(new JobId("half"), new AnalystId("bob"), null, 1, 1, 2, Job.Outcome.COMPLETED, 3);
+            LedgerEntry firstPiece = new LedgerEntry(
+                    0, new Command.Restore(half, Document.REQUEST, 0), Map.of(Document.REQUEST, new byte[1]));
+            await().atMost(Coordinators.PATIENCE)
+                    .ignoreExceptions()
+                    .until(() ->
+                            cluster.leader().ledger.replica().append(firstPiece).get() > 0);
+            Node odd = cluster.nodes.getFirst();
+            JobId id = new JobId(cluster.leader().ada().complete(1, 10));
+            restartWithRowsMissing(cluster, List.of(odd), (_, job) -> job.id().equals(id));
+
+            odd.awaitRole(ReplicaStatus.Role.STOPPED);
         }
     }
 
