@@ -5,12 +5,12 @@ What [0922](0922-coordinators-compare-their-jobs.md) left.
 **How it showed.** An earlier release had spread a wrong state to two ledgers. They outvoted the right one, which was set aside with results that only it
 had. If all three differed, nothing was done or said.
 
-**Cause.** We looked for the right ledger, and nothing on the disks tells which that is. But that need not be known. A job ends only after its acceptance
-was committed, so one that has ended in any ledger was really run, and its analyst may have been told so.
+**Cause.** We looked for the right ledger, and nothing on the disks tells which that is. But that need not be known. A job
+that has ended in any ledger was really run, and its analyst may have been told so.
 
 **Fix.** Before an outvoted coordinator stops, it asks the others which of its ended jobs they lack (`ResultTransfer`). It has the leader commit those
 piece by piece, as `Restore` entries, and stops only when the others have applied them. Three that all differ do the same for each other, and log an error.
-A `Restore` changes nothing where the piece is already there, so a transfer that breaks is simply repeated.
+A `Restore` adds nothing where the piece is already there, so a transfer that breaks is simply repeated.
 
 - A job that has ended in another way at the receiver stays as it is there. One that is still running there ends.
 - If the request id has been used again since, the later job keeps it, and the restored one is found by its own id.
