@@ -444,16 +444,46 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1030](1030-amounts-of-disjoint-levels.md) | Amounts of disjoint levels across sites |
 | [1031](1031-a-stopping-leader-kept-its-heartbeat.md) | A leader that was stopping kept up its heartbeats |
 | [1040](1040-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [1050](1050-a-clock-that-outran-its-jobs.md) | A simulated clock that outran its jobs |
+| [1051](1051-tests-that-needed-a-quiet-machine.md) | Tests that needed a quiet machine |
+| [1070](1070-a-proof-passes-only-bounded-steps.md) | A proof passed steps whose ranges were no bounds (R7) |
+| [1071](1071-a-product-that-cancelled-alike-in-two-runs.md) | A product from X'X cancelled to the same bits in two runs (R7) |
+| [1072](1072-round-results-that-were-rounded.md) | Round results that had been rounded (R7) |
+| [1073](1073-campaigns-against-the-proof.md) | Campaigns against the proof (R7) |
+| [1090](1090-ties-in-carried-branches.md) | A tie in a branch on a value that its loop carries (R7) |
+| [1091](1091-ties-in-the-rows-of-a-late-turn.md) | A tie in the rows of one late turn (R7) |
+| [1092](1092-what-was-left-unchecked.md) | Paths, zeros and recipes that were left unchecked (R7) |
+| [1093](1093-zeros-and-wholes-that-passed-for-exact.md) | A zero from X'X and a whole product passed for exact (R7) |
+| [1094](1094-columns-that-their-means-hide.md) | Two guards judged a column by its mean (R9, R10) |
+| [1095](1095-a-bound-that-may-be-zero.md) | A bound of `rand` or `seq` that may be zero was refused (R7) |
 | [1110](1110-a-stalled-leader-falls-silent-at-once.md) | H6: a stalled leader falls silent at once |
 | [1111](1111-ledgers-that-differ-share-their-results.md) | L1: ledgers that differ give each other their results |
 | [1112](1112-an-overdraft-that-was-not-needed.md) | H18: an overdraft that the heap did not need |
 | [1113](1113-what-the-rewrites-remember.md) | H1: what a running job's rewrites remember was charged to nobody |
 | [1114](1114-leads-about-the-coordinator.md) | Leads about the coordinator, and what came of them |
+| [1130](1130-parquet-names-and-dates.md) | Three ways in which a Parquet file was misread |
+| [1131](1131-arguments-under-the-c-locale.md) | Arguments under the C locale |
+| [1132](1132-names-and-dates-in-expressions.md) | Names and dates that an expression misread |
+| [1133](1133-cells-whose-type-was-guessed.md) | Cells whose type a reader had guessed |
+| [1134](1134-a-fit-that-changed-afterwards.md) | A fit that changed afterwards |
+| [1135](1135-models-without-slopes.md) | Models without slopes, and columns with one value |
+| [1136](1136-a-ridges-approximate-errors.md) | A ridge's approximate standard errors |
+| [1137](1137-the-smaller-findings.md) | The smaller findings in the client, the command and the language |
 | [1150](1150-a-page-that-the-disk-cannot-read.md) | A page that the disk cannot read |
 | [1151](1151-what-a-member-can-separate.md) | Sums that a member can take apart, and paths that it can choose |
 | [1152](1152-a-tied-row-in-the-estimated-error.md) | A tied row in the estimated error |
 | [1153](1153-a-passed-check-of-ranges-in-the-log.md) | A passed check of ranges in the log |
 | [1154](1154-a-site-certified-for-a-host.md) | A site that is certified for a host |
 | [1155](1155-leads-on-the-site-and-its-operation.md) | Leads on the site, its security and its operation |
+| [1170](1170-an-outage-is-dated-from-the-missing-keep-alive.md) | An outage is dated from the missing keep-alive |
+| [1171](1171-a-stuck-site-that-scans-for-others.md) | A stuck site that scans for others |
+| [1172](1172-columns-that-share-no-row.md) | Columns that share no row |
+| [1173](1173-extreme-constants-as-coefficients.md) | Extreme constants across sites become coefficients |
+| [1174](1174-one-site-could-crowd-a-partner.md) | One site could keep the others from a partner |
+| [1175](1175-served-ranges-outlive-a-version.md) | Served ranges outlive a version |
+| [1176](1176-why-close-calls-stay-unpriced.md) | Why the copies after a close call stay unpriced |
+| [1177](1177-leads-across-sites.md) | The leads across sites that nobody had run |
+| [1178](1178-a-partners-weight-beside-the-label.md) | A partner's weight beside the lenders' label |
+| [1190](1190-a-third-check.md) | A third check |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
 | [1201](1201-a-refusal-that-no-repeat-was-given.md) | A refusal that no repeat was given (P3, H19) |

@@ -1,7 +1,6 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
@@ -16,7 +15,6 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -233,6 +231,47 @@ class ReorderedArithmeticTest {
         scripts.assertRight(withBalancedColumns() + "B = " + value);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(P[, 1]) %*% (P[, 2] + z)",
+                "t(P[, 1]) %*% (P %*% matrix('0 1 0.3', 3, 1))",
+                "t(P[, 1]) %*% (cbind(P, z) %*% matrix('0 1 0 0.3', 4, 1))",
+                "t(read('pairs')) %*% (huge + z)",
+                "sum(read('pairs') * (huge + z))"
+            })
+    void twoColumnsWithMeansOfZeroMayBalanceEachOther(String value) throws InterruptedException {
+        Matrix columns = table(3, (row, col) -> switch (col) {
+            case 0 -> row % 4 < 2 ? 1 : -1;
+            case 1 -> row % 2 == 0 ? 1e10 : -1e10;
+            default -> random.nextGaussian();
+        });
+        consortium.atLenders("P", columns).atLenders("pairs", table(1, (row, _) -> columns.get(row, 0)));
+
+        assertRightOrRefused(withBalancedColumns() + "P = read('P'); B = " + value);
+    }
+
+    /** The weighted means are below 1, since the large cells have hardly any weight. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = t(A[, 1] * w) %*% A[, 2] * 1e290",
+                "G = t(cbind(A[, 1], x) * w) %*% cbind(A[, 2], x); B = G[1, 1] * 1e290",
+                "G = t(cbind(A[, 1], z) * w) %*% A[, 2]; B = G[1, 1] * 1e290",
+                "G = t(cbind(A[, 2], z)) %*% (A[, 1] * w); B = G[1, 1] * 1e290"
+            })
+    void aSmallMeanDoesNotHideCellsThatScaleUpAZero(String script) throws InterruptedException {
+        consortium
+                .atLenders(
+                        "A",
+                        table(
+                                2,
+                                (row, col) -> row % 3 == 0 ? (col == 0 ? 1e50 : 1e-170) : row % 3 == col + 1 ? 0.5 : 0))
+                .atLenders("w", table(1, (row, _) -> row % 3 == 0 ? 1e-170 : 0.5));
+
+        assertRightOrRefused(withPartner() + "A = read('A'); w = read('w'); " + script);
+    }
+
     /** One balances within each lender, and the other only between them. */
     private String withBalancedColumns() {
         consortium.tellsBalances = true;
@@ -292,11 +331,50 @@ class ReorderedArithmeticTest {
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)",
+                "t(D[, 1:2] * amount) %*% (D[, 3] * amount + z * 1e-3)",
+                "t(D[, 3] * amount - z * 1e-6) %*% (D[, 1:2] * amount)",
+                "sum((D[, 1] * amount) * (D[, 2] * amount + z * 1e-3))"
+            })
+    void aTrueZeroDoesNotDisturbASmallTermBesideIt(String value) throws InterruptedException {
+        scripts.assertRight(withAmounts() + "D = read('levels'); B = " + value);
+    }
+
+    /** The two columns have means of their own, and meet in two rows of every four. */
     @Test
-    @KnownIssue("R10: a large term that is truly zero is taken for one that has balanced")
-    void aTrueZeroDoesNotDisturbASmallTermBesideIt() {
-        String script = withAmounts() + "D = read('levels'); B = t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)";
-        assertThatCode(() -> scripts.assertRight(script)).doesNotThrowAnyException();
+    void aZeroOfColumnsThatShareRowsStillRoundsASmallTerm() throws InterruptedException {
+        consortium
+                .atLenders("a", table(1, (row, _) -> row % 4 == 3 ? 0 : 1))
+                .atLenders("b", table(1, (row, _) -> new double[] {1e11, -1e11, 0, 1e11}[row % 4]));
+
+        assertRightOrRefused(withPartner() + "B = t(read('a')) %*% (read('b') + z)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = t(Z) %*% (z * x)",
+                "B = t(X) %*% (z * x)",
+                "B = matrix(0, 2, 1); for (i in 1:5) B = B + t(Z) %*% (z * (sigmoid(x) - sigmoid(Z %*% B))) / 9000"
+            })
+    void aWeightMayStandBesideTheOtherSitesLabel(String script) throws InterruptedException {
+        scripts.assertRight(withPartner() + "Z = cbind(z, z ^ 2); " + script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(cbind(z, z) / 1e150) %*% (exp(z + 450) * exp(x + 270))",
+                "t(cbind(z, z) * 1e150) %*% (exp(z - 450) * exp(x - 290))",
+                "t(cbind(z, z ^ 2)) %*% ((z + 1.6e12) * (read('signs') + x / 1e9))",
+                "t(cbind(z, z ^ 2) - 1.5) %*% ((z - mean(z)) * opened)",
+                "t(cbind(z, 0 * z)) %*% (z * gaps)"
+            })
+    void suchAWeightIsNotMovedWhereTheOrderMatters(String value) throws InterruptedException {
+        assertRightOrRefused(withPartner() + "B = " + value);
     }
 
     private String withAmounts() {
@@ -321,6 +399,31 @@ class ReorderedArithmeticTest {
     @ValueSource(strings = {"sum(x * z * 1e-100) * 1e100", "sum(1e100 * x * z)", "mean(x * (z * 1e-100)) * 1e100"})
     void oneExtremeConstantAcrossSitesCompletes(String value) throws InterruptedException {
         scripts.assertRight(withPartner() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(x * z * 1e-150)",
+                "sum(x * z * 1e-200) * 1e200",
+                "sum(1e200 * x * z) / 1e200",
+                "mean(x * (z * -1e-260))",
+                "sum(x * 1e260 * z)",
+                "sum(x * 1e120 * z * 1e-130)"
+            })
+    void aConstantBeyondAMasksFixedPointCompletes(String value) throws InterruptedException {
+        scripts.assertRight(withPartner() + "B = " + value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(exp(x - 120) * 1e-270 * exp(z + 120))",
+                "sum(exp(x + 100) * 1e270 * exp(z - 120))",
+                "sum(x * z * 1e-260 * exp(X[, 2] - 135)) * 1e300"
+            })
+    void aColumnThatSuchAConstantTakesOutOfRangeIsNotBroughtBack(String value) throws InterruptedException {
+        scripts.assertFails(withPartner() + "B = " + value, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @Test
