@@ -487,6 +487,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1190](1190-a-third-check.md) | A third check |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
 | [1201](1201-a-refusal-that-no-repeat-was-given.md) | A refusal that no repeat was given (P3, H19) |
+| [1210](1210-transfers-that-never-ended.md) | L1: transfers that never ended, and restored jobs that set the ledgers apart again |
+| [1211](1211-a-job-that-gave-way-for-ever.md) | H18: a job that gave way again and again |
 | [1220](1220-a-bad-page-under-a-kept-product.md) | A bad page under a product with a kept table |
 | [1221](1221-ranges-under-new-approvals.md) | Ranges under approvals that changed during a scan |
 | [1222](1222-ready-with-an-expired-certificate.md) | Ready with an expired certificate |
