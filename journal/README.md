@@ -493,3 +493,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1221](1221-ranges-under-new-approvals.md) | Ranges under approvals that changed during a scan |
 | [1222](1222-ready-with-an-expired-certificate.md) | Ready with an expired certificate |
 | [1223](1223-a-threshold-made-of-an-underflow.md) | A threshold made of an underflow |
+| [1230](1230-a-dependence-across-a-withheld-block.md) | A dependence across a withheld block |
+| [1231](1231-parquet-strings-as-bytes.md) | Parquet strings that are stored as bytes |
+| [1232](1232-columns-taken-for-constant.md) | Columns that were taken for constant |
+| [1233](1233-three-remainders-in-the-client.md) | Three remainders in the client and the command |
