@@ -15,6 +15,7 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -296,20 +297,64 @@ class ReorderedArithmeticTest {
                 "t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)",
                 "t(D[, 1:2] * amount) %*% (D[, 3] * amount + z * 1e-3)",
                 "t(D[, 3] * amount - z * 1e-6) %*% (D[, 1:2] * amount)",
-                "sum((D[, 1] * amount) * (D[, 2] * amount + z * 1e-3))"
+                "sum((D[, 1] * amount) * (D[, 2] * amount + z * 1e-3))",
+                "t(D[, 1] * amount) %*% (D[, 2] * amount * 1e4 + z - 1)"
             })
     void aTrueZeroDoesNotDisturbASmallTermBesideIt(String value) throws InterruptedException {
         scripts.assertRight(withAmounts() + "D = read('levels'); B = " + value);
     }
 
-    /** The two columns have means of their own, and meet in two rows of every four. */
     @Test
     void aZeroOfColumnsThatShareRowsStillRoundsASmallTerm() throws InterruptedException {
+        assertRightOrRefused(withBalance() + "B = t(read('a')) %*% (read('b') + z)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t(a) %*% (b + grade * 0.1)",
+                "t(a) %*% (b * 100 + grade / 3)",
+                "t(a) %*% (b * 1e6 + grade)",
+                "sum(read('signs') * read('filed') * 1e100)",
+                "sum(read('signs') * read('filed') * 1e200)"
+            })
+    void whatIsLeftOfABalanceIsNotExactForBeingWhole(String value) throws InterruptedException {
+        consortium.atPartner("filed", table(1, (row, _) -> 1e11 + row % 17));
+
+        assertRightOrRefused(withBalance() + "B = " + value);
+    }
+
+    @Test
+    void aTrueZeroOfHugeColumnsDoesNotDisturbAWholeTerm() throws InterruptedException {
+        withAmounts();
+
+        scripts.assertRight(withBalance() + """
+                D = read('levels') * read('amount'); B = t(D[, 1]) %*% (D[, 2] * 1e9 + grade)
+                """);
+    }
+
+    @Test
+    @KnownIssue("R10: stored fractions that add up to a whole number pass for exact beside a balance")
+    void fractionsWithAWholeSumAreRoundedByABalance() throws InterruptedException {
+        double[] shares = {1.3125 + 0x1p-20, 1.5625 + 0x1p-20, 1.125 - 0x1p-19, 2};
+        consortium.atPartner("share", table(1, (row, _) -> shares[row % 4]));
+
+        assertRightOrRefused(withBalance() + "B = t(a) %*% (b * 100 + read('share'))");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t(a) %*% (b * 100 + z - mean(z))", "t(a) %*% (b + z - 1.5)", "t(b + 0.25 + z) %*% a"})
+    void aSmallConstantDoesNotHideABalance(String value) throws InterruptedException {
+        assertRightOrRefused(withBalance() + "B = " + value);
+    }
+
+    /** The two columns have means of their own, and meet in two rows of every four. */
+    private String withBalance() {
         consortium
                 .atLenders("a", table(1, (row, _) -> row % 4 == 3 ? 0 : 1))
-                .atLenders("b", table(1, (row, _) -> new double[] {1e11, -1e11, 0, 1e11}[row % 4]));
-
-        assertRightOrRefused(withPartner() + "B = t(read('a')) %*% (read('b') + z)");
+                .atLenders("b", table(1, (row, _) -> new double[] {1e11, -1e11, 0, 1e11}[row % 4]))
+                .atPartner("grade", table(1, (row, _) -> 1 + row % 5));
+        return withPartner() + "a = read('a'); b = read('b'); grade = read('grade')\n";
     }
 
     @ParameterizedTest
@@ -330,10 +375,20 @@ class ReorderedArithmeticTest {
                 "t(cbind(z, z) * 1e150) %*% (exp(z - 450) * exp(x - 290))",
                 "t(cbind(z, z ^ 2)) %*% ((z + 1.6e12) * (read('signs') + x / 1e9))",
                 "t(cbind(z, z ^ 2) - 1.5) %*% ((z - mean(z)) * opened)",
-                "t(cbind(z, 0 * z)) %*% (z * gaps)"
+                "t(cbind(z, 0 * z)) %*% (z * gaps)",
+                "t(exp(z - 680)) %*% (exp(z - 120) * exp(x + 120))",
+                "t(z * 1e-290) %*% (exp(z - 120) * exp(x + 120))",
+                "t(exp(x - 680)) %*% (exp(z + 120) * exp(x - 120))"
             })
     void suchAWeightIsNotMovedWhereTheOrderMatters(String value) throws InterruptedException {
         assertRightOrRefused(withPartner() + "B = " + value);
+    }
+
+    @Test
+    void suchAWeightIsNotMovedToAnExtremeConstant() {
+        String value = "t(matrix(1e-290, nrow(X), 1)) %*% (exp(z - 120) * exp(x + 120))";
+
+        scripts.assertFails(withPartner() + "B = " + value, ErrorCode.CROSS_SITE_ROWS);
     }
 
     private String withAmounts() {

@@ -32,6 +32,9 @@ public final class Bilinear {
     /** The terms of a smaller sum may have been subnormal, and so have lost digits in the rows. */
     private static final double SMALLEST_RESULT = 0x1p-900;
 
+    /** Whole numbers below this add up exactly, in any order. */
+    private static final double LARGEST_EXACT = 0x1p53;
+
     /** A site multiplies its X'X with at most this many columns, and a table with no more on one side is small. */
     private static final int NARROW = 16;
 
@@ -281,6 +284,7 @@ public final class Bilinear {
         patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
+        boolean[] hasTerms = new boolean[cells.length];
         balances = new double[cells.length];
         believedAZero = false;
         List<ExactZeros.Zero> found = new ArrayList<>();
@@ -292,6 +296,7 @@ public final class Bilinear {
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
                 int at = cellOf(block, i, j);
+                hasTerms[at] |= value != 0 && !SafeRange.cancels(value, pivots);
                 cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
                 inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
             };
@@ -326,7 +331,9 @@ public final class Bilinear {
         }
         zeros = new ExactZeros(canBeCounted);
         for (ExactZeros.Zero zero : found) {
-            if (!zeros.takesForDisjoint(zero, cells[zero.cell()]) && !rounding.isExact()) {
+            // Only the script's own run confirms premises, so nothing that a perturbation changes may decide this.
+            boolean disjoint = hasTerms[zero.cell()] && zeros.takesForDisjoint(zero, cells[zero.cell()]);
+            if (!disjoint && !rounding.isExact()) {
                 balances[zero.cell()] += zero.size();
             }
         }
@@ -346,11 +353,16 @@ public final class Bilinear {
                             .mapToDouble(col -> leftSizes.hiddenByBalance(col, rightSizes, col))
                             .sum();
             };
-            inexact[i] += excess * Math.abs(cells[i]) + (cells[i] == Math.rint(cells[i]) ? 0 : balances[i]);
+            inexact[i] += excess * Math.abs(cells[i]) + (passesForExact(cells[i], balances[i]) ? 0 : balances[i]);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
         return cells;
+    }
+
+    /** Every large double is whole, so that says nothing of what is left of large terms. */
+    private static boolean passesForExact(double cell, double balanced) {
+        return cell == 0 || (cell == Math.rint(cell) && balanced < LARGEST_EXACT);
     }
 
     private int cellOf(Block block, int first, int second) {
@@ -367,10 +379,17 @@ public final class Bilinear {
         RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
         RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
         return (i, j, value, pivots, fractional) -> {
-            double size = value == 0 ? firsts[i].added() * seconds[j].added() * table.rootOfWeight() : 0;
-            if (size > 0 && Double.isFinite(size)) {
-                found.add(new ExactZeros.Zero(
-                        block.needs, block.first()[i], block.second()[j], cellOf(block, i, j), size));
+            double size = firsts[i].added() * seconds[j].added() * table.rootOfWeight();
+            if (size > 0 && Double.isFinite(size) && (value == 0 || SafeRange.cancels(value, size))) {
+                LinearColumn first = block.first()[i];
+                LinearColumn second = block.second()[j];
+                boolean firstVanishes = first.vanishesWithItsColumns(firsts[i].added());
+                boolean secondVanishes = second.vanishesWithItsColumns(seconds[j].added());
+                // A small constant that the script adds to a column is all that is left of such a zero.
+                if (value == 0 || (firstVanishes && first.level() != 0) || (secondVanishes && second.level() != 0)) {
+                    found.add(new ExactZeros.Zero(
+                            block.needs, first, second, firstVanishes && secondVanishes, cellOf(block, i, j), size));
+                }
             }
             sink.add(i, j, value, pivots, fractional);
         };

@@ -14,7 +14,7 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
- * The terms of a {@link Bilinear} that came out as exactly zero. Either their rows have balanced, and have rounded the other
+ * The terms of a {@link Bilinear} that came out as zero, but for a small constant. Either their rows have balanced, and have rounded the other
  * terms on the way, or their two columns share no row. No table tells which, but a count of rows can.
  */
 final class ExactZeros {
@@ -22,10 +22,11 @@ final class ExactZeros {
     private static final int MOST_PAIRS = 1 << 16;
 
     /**
+     * @param linesVanish whether each line is next to nothing where its columns are zero
      * @param cell of the result, to which the term belongs
      * @param size of its rows' terms if they have balanced
      */
-    record Zero(Coverage table, LinearColumn first, LinearColumn second, int cell, double size) {}
+    record Zero(Coverage table, LinearColumn first, LinearColumn second, boolean linesVanish, int cell, double size) {}
 
     private final Predicate<Coverage> canBeCounted;
     private final Map<TableKey, List<Zero>> disjoint = new LinkedHashMap<>();
@@ -36,10 +37,8 @@ final class ExactZeros {
 
     /** Takes the columns to share no row, if they may and if a balance would cost the result its digits. */
     boolean takesForDisjoint(Zero zero, double result) {
-        boolean taken = result != Math.rint(result)
-                && SafeRange.cancels(result, zero.size)
-                && vanishesWithItsColumns(zero.first)
-                && vanishesWithItsColumns(zero.second)
+        boolean taken = SafeRange.cancels(result, zero.size)
+                && zero.linesVanish
                 && zero.table.cells() <= MOST_PAIRS
                 && canBeCounted.test(zero.table);
         if (taken) {
@@ -72,12 +71,6 @@ final class ExactZeros {
                 .times(new Matrix(lefts.length, rights.length, pairs))
                 .zip(BinaryOp.MIN, hasValues(table.right().select(rights)));
         return List.of(new Bound(meetings, 0));
-    }
-
-    private static boolean vanishesWithItsColumns(LinearColumn line) {
-        return line.index().length > 0
-                && line.offset() == 0
-                && Arrays.stream(line.shift()).allMatch(shift -> shift == 0);
     }
 
     private static int[] columnsOf(List<LinearColumn> lines) {

@@ -36,6 +36,9 @@ import org.larkspur.planner.rewrite.SkippedRows;
 public final class HoistGram {
     private static final LinearForm ONES = LinearForm.constant(Matrix.scalar(1));
 
+    /** Times a weight of the safe range, it keeps all its digits. */
+    private static final double SMALLEST_UNDER_A_WEIGHT = 0x1p-800;
+
     private final RowMemo<RowTraits> traits;
     private final SiteGroups groups;
     private final LinearForms forms;
@@ -98,8 +101,13 @@ public final class HoistGram {
                 .filter(this::canBeBounded)
                 .map(factor -> notHuge(factor, SafeRange.LARGEST))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        // The script multiplies these two first, and the sites never do.
-        columnsOfTwoSites(written).stream()
+        // The script multiplies these two first. The sites instead multiply one of them with the left side.
+        List<RowExpr> columns = columnsOfTwoSites(written);
+        RowExpr left = written.operands().getFirst();
+        if (!columns.isEmpty() && canBeBounded(left) && !traits.of(left).fitted()) {
+            premises.add(notTiny(left, SMALLEST_UNDER_A_WEIGHT));
+        }
+        columns.stream()
                 .filter(factor -> !traits.of(factor).logical())
                 .forEach(factor -> Collections.addAll(
                         premises, notHuge(factor, SafeRange.LARGEST), notTiny(factor, SafeRange.SMALLEST)));
@@ -118,7 +126,8 @@ public final class HoistGram {
 
     /** The two factors of a product's right side, if that is one site's fixed column times another's. Otherwise none. */
     public List<RowExpr> columnsOfTwoSites(Fragment fragment) {
-        if (!(fragment instanceof Fragment.Cross(Cohort _, RowExpr _, RowExpr right))
+        if (!(fragment instanceof Fragment.Cross(Cohort _, RowExpr left, RowExpr right))
+                || Factors.isExtremeConstant(left)
                 || right.cols() > 1
                 || groups.together(right.datasets())
                 || traits.of(right).fitted()) {

@@ -46,6 +46,11 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
         return sum;
     }
 
+    /** Whether a row of zeros leaves next to nothing of a line of this size. */
+    boolean vanishesWithItsColumns(double size) {
+        return index.length > 0 && SafeRange.cancels(level(), size);
+    }
+
     LinearColumn plus(double value) {
         boolean bare = isUnscaled() && shift[0] == 0 && offset == 0;
         return bare ? new LinearColumn(index, coef, mass, new double[] {-value * coef[0]}, 0) : offsetBy(value);
