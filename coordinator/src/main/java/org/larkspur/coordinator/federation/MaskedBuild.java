@@ -32,7 +32,6 @@ final class MaskedBuild {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedBuild.class);
 
     private static final int MOST_TRIES = 1000;
-    private static final int PAUSE_TICKS = 4;
 
     private final Hub hub;
     private final RoundTrips trips;
@@ -101,7 +100,7 @@ final class MaskedBuild {
                     "{} and {} lost each other, and will start again",
                     pairing.caller().site(),
                     pairing.host().site());
-            for (int tick = 0; tick < PAUSE_TICKS; tick++) {
+            for (long ticks = outage.ticksOfPause(); ticks > 0; ticks--) {
                 hub.awaitTick();
             }
         }

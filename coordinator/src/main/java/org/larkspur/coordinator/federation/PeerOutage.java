@@ -22,6 +22,8 @@ final class PeerOutage {
     /** Longer than any try takes that cannot connect. With no failure for so long, the link works or nobody has tried it. */
     static final Duration LAPSES = Duration.ofSeconds(40);
 
+    private static final int PAUSE_TICKS = 4;
+
     private final AwakeClock clock;
     private long since;
     private boolean hasBeenTried;
@@ -64,6 +66,12 @@ final class PeerOutage {
         return left <= 0
                 ? TO_CONNECT_AT_LAST
                 : Duration.ofNanos(Math.clamp(left, AwakeClock.TICK.toNanos(), TO_CONNECT.toNanos()));
+    }
+
+    /** The ticks to wait after a try that failed. None puts off the deciding try, or the failure that follows it. */
+    synchronized long ticksOfPause() {
+        long left = since + LONGEST.toNanos() - clock.nanos();
+        return lasts() ? Math.clamp(Math.ceilDiv(left, AwakeClock.TICK.toNanos()), 0, PAUSE_TICKS) : PAUSE_TICKS;
     }
 
     /** A try has run to its end. */

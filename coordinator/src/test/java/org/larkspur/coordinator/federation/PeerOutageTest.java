@@ -74,6 +74,19 @@ class PeerOutageTest {
         }
     }
 
+    /** Of the ten seconds that the promise leaves, three may go to dating the outage, and a busy machine needs the rest. */
+    @Test
+    void onlyTheDecidingTryComesBetweenTheDeadlineAndTheFailure() {
+        while (!outage.wasGivenUpSince(0)) {
+            long begun = now;
+            pass(outage.timeToConnect());
+            outage.couldNotConnect(begun);
+            pass(AwakeClock.TICK.multipliedBy(outage.ticksOfPause()));
+        }
+
+        assertThat(Duration.ofNanos(now)).isEqualTo(Duration.ofSeconds(124));
+    }
+
     @Test
     void anyContactStartsTheClockAgain() {
         for (int outages = 0; outages < 3; outages++) {
