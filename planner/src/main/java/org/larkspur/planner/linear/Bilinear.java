@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,20 +65,26 @@ public final class Bilinear {
             return factors.size() <= 2 && factors.stream().allMatch(RowExpr::variesByRow);
         }
 
-        boolean scalesUpAZero(double[] cells, Part part, Optional<GramTable> table) {
-            double[] lefts = scalesOf(left, !swapped, table);
-            double[] rights = scalesOf(right, swapped, table);
+        boolean scalesUpAZero(double[] cells, Part part) {
+            boolean weighted = Factors.of(needs.key().weight()).stream()
+                    .anyMatch(factor ->
+                            !factor.equals(RowExpr.ONE) && !factor.op().isLogical());
+            double[] lefts = scalesOf(left, weighted);
+            double[] rights = scalesOf(right, weighted);
             return IntStream.range(0, part == Part.WHOLE ? cells.length : left.length)
                     .anyMatch(i -> cells[i % cells.length] == 0
                             && lefts[part == Part.WHOLE ? i / right.length : i] * rights[i % right.length] > 1);
         }
 
-        /** Zero for a constant line without a weight, which meets only a plain sum. */
-        private double[] scalesOf(LinearColumn[] lines, boolean first, Optional<GramTable> table) {
-            double[] levels =
-                    table.map(found -> found.levelsUnderWeight(lines, first)).orElseGet(() -> new double[lines.length]);
-            return IntStream.range(0, lines.length)
-                    .mapToDouble(i -> Math.max(lines[i].slopes(), levels[i]))
+        /**
+         * Zero for a constant line without a weight, which meets only a plain sum. Under a weight a large cell scales a product up
+         * as a coefficient does, and no sum tells how large the cells are that have hardly any weight.
+         */
+        private static double[] scalesOf(LinearColumn[] lines, boolean weighted) {
+            return Arrays.stream(lines)
+                    .mapToDouble(line -> !weighted
+                            ? line.slopes()
+                            : line.slopes() > 0 ? Double.POSITIVE_INFINITY : Math.abs(line.offset()))
                     .toArray();
         }
     }
@@ -191,7 +198,11 @@ public final class Bilinear {
             double[] sum = {0};
             tables.get(b)
                     .contract(
-                            block.first(), block.second(), part != Part.WHOLE, (_, _, value, _, _) -> sum[0] += value);
+                            block.first(),
+                            block.second(),
+                            part != Part.WHOLE,
+                            false,
+                            (_, _, value, _, _) -> sum[0] += value);
             if (Double.isNaN(sum[0])) {
                 patches.add(new Patch(b, block.needs.key(), block.first(), block.second()));
             }
@@ -257,24 +268,15 @@ public final class Bilinear {
         return shaped(balances);
     }
 
-    /**
-     * Whether a zero in the value may stand for products that underflowed at the sites, while the script scaled them up first.
-     *
-     * @param tables as last given to {@link #evaluate}
-     */
-    public boolean scalesUpAZero(Matrix value, List<GramTable> tables, List<Patch> patches) {
+    /** Whether a zero in the value last evaluated may stand for products that underflowed at the sites, but not in the script. */
+    public boolean scalesUpAZero(Matrix value) {
         double[] cells = value.values();
         if (believedAZero) {
             return true;
         } else if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
             return false;
         }
-        Iterator<GramTable> unpatched = tables.iterator();
-        List<Integer> patched = patches.stream().map(Patch::block).toList();
-        return IntStream.range(0, blocks.size())
-                .anyMatch(b -> blocks.get(b)
-                        .scalesUpAZero(
-                                cells, part, patched.contains(b) ? Optional.empty() : Optional.of(unpatched.next())));
+        return blocks.stream().anyMatch(block -> block.scalesUpAZero(cells, part));
     }
 
     /** @param squares receives what each sum of squares would be if its parts did not cancel */
@@ -287,11 +289,13 @@ public final class Bilinear {
         boolean[] hasTerms = new boolean[cells.length];
         balances = new double[cells.length];
         believedAZero = false;
-        List<ExactZeros.Zero> found = new ArrayList<>();
+        Map<LinePair, ExactZeros.Zero> found = new LinkedHashMap<>();
+        Map<LinePair, Double> spreadsOfZeros = new HashMap<>();
         RowSizes leftSizes = new RowSizes(leftCols);
         RowSizes rightSizes = new RowSizes(rightCols);
         Iterator<GramTable> unpatched = tables.iterator();
         for (int b = 0; b < blocks.size(); b++) {
+            int number = b;
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
@@ -310,8 +314,17 @@ public final class Bilinear {
                     first,
                     block.second(),
                     part != Part.WHOLE,
-                    notesZeros ? notingZeros(block, table, sink, found) : sink);
+                    !rounding.isExact(),
+                    notesZeros ? notingZeros(number, table, sink, found) : sink);
             if (!rounding.isExact()) {
+                table.balancesBetween(first, block.second(), part != Part.WHOLE, (i, j, size) -> {
+                    LinePair pair = new LinePair(number, i, j);
+                    if (size > 0 && found.containsKey(pair)) {
+                        spreadsOfZeros.put(pair, size);
+                    } else {
+                        balances[cellOf(block, i, j)] += size;
+                    }
+                });
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
                 leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
                 rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
@@ -330,13 +343,13 @@ public final class Bilinear {
             }
         }
         zeros = new ExactZeros(canBeCounted);
-        for (ExactZeros.Zero zero : found) {
+        found.forEach((pair, zero) -> {
             // Only the script's own run confirms premises, so nothing that a perturbation changes may decide this.
             boolean disjoint = hasTerms[zero.cell()] && zeros.takesForDisjoint(zero, cells[zero.cell()]);
             if (!disjoint && !rounding.isExact()) {
-                balances[zero.cell()] += zero.size();
+                balances[zero.cell()] += zero.size() + spreadsOfZeros.getOrDefault(pair, 0.0);
             }
-        }
+        });
         double[] lefts = leftSizes.ofEachColumn();
         double[] rights = rightSizes.ofEachColumn();
         for (int i = 0; i < cells.length; i++) {
@@ -365,6 +378,9 @@ public final class Bilinear {
         return cell == 0 || (cell == Math.rint(cell) && balanced < LARGEST_EXACT);
     }
 
+    /** A line of each side of a block. */
+    private record LinePair(int block, int first, int second) {}
+
     private int cellOf(Block block, int first, int second) {
         return switch (part) {
             case WHOLE -> block.swapped ? second * rightCols + first : first * rightCols + second;
@@ -373,9 +389,10 @@ public final class Bilinear {
         };
     }
 
-    /** Sites tell no size for a product that is exactly zero. Its terms may have balanced, so its columns' means stand in. */
+    /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
     private GramTable.CellSink notingZeros(
-            Block block, GramTable table, GramTable.CellSink sink, List<ExactZeros.Zero> found) {
+            int number, GramTable table, GramTable.CellSink sink, Map<LinePair, ExactZeros.Zero> found) {
+        Block block = blocks.get(number);
         RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
         RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
         return (i, j, value, pivots, fractional) -> {
@@ -387,8 +404,15 @@ public final class Bilinear {
                 boolean secondVanishes = second.vanishesWithItsColumns(seconds[j].added());
                 // A small constant that the script adds to a column is all that is left of such a zero.
                 if (value == 0 || (firstVanishes && first.level() != 0) || (secondVanishes && second.level() != 0)) {
-                    found.add(new ExactZeros.Zero(
-                            block.needs, first, second, firstVanishes && secondVanishes, cellOf(block, i, j), size));
+                    found.put(
+                            new LinePair(number, i, j),
+                            new ExactZeros.Zero(
+                                    block.needs,
+                                    first,
+                                    second,
+                                    firstVanishes && secondVanishes,
+                                    cellOf(block, i, j),
+                                    size));
                 }
             }
             sink.add(i, j, value, pivots, fractional);
