@@ -497,3 +497,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1231](1231-parquet-strings-as-bytes.md) | Parquet strings that are stored as bytes |
 | [1232](1232-columns-taken-for-constant.md) | Columns that were taken for constant |
 | [1233](1233-three-remainders-in-the-client.md) | Three remainders in the client and the command |
+| [1240](1240-what-is-left-of-a-balance.md) | What is left of a balance |
+| [1241](1241-a-moved-weight-met-a-tiny-column.md) | A moved weight met a tiny column |
+| [1242](1242-no-pause-at-the-deadline.md) | No pause at an outage's deadline |
