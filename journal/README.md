@@ -487,7 +487,16 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1190](1190-a-third-check.md) | A third check |
 | [1200](1200-a-test-that-wanted-a-round-trip-a-second.md) | A test that wanted a round trip every second |
 | [1201](1201-a-refusal-that-no-repeat-was-given.md) | A refusal that no repeat was given (P3, H19) |
+| [1210](1210-transfers-that-never-ended.md) | L1: transfers that never ended, and restored jobs that set the ledgers apart again |
+| [1211](1211-a-job-that-gave-way-for-ever.md) | H18: a job that gave way again and again |
 | [1220](1220-a-bad-page-under-a-kept-product.md) | A bad page under a product with a kept table |
 | [1221](1221-ranges-under-new-approvals.md) | Ranges under approvals that changed during a scan |
 | [1222](1222-ready-with-an-expired-certificate.md) | Ready with an expired certificate |
 | [1223](1223-a-threshold-made-of-an-underflow.md) | A threshold made of an underflow |
+| [1230](1230-a-dependence-across-a-withheld-block.md) | A dependence across a withheld block |
+| [1231](1231-parquet-strings-as-bytes.md) | Parquet strings that are stored as bytes |
+| [1232](1232-columns-taken-for-constant.md) | Columns that were taken for constant |
+| [1233](1233-three-remainders-in-the-client.md) | Three remainders in the client and the command |
+| [1240](1240-what-is-left-of-a-balance.md) | What is left of a balance |
+| [1241](1241-a-moved-weight-met-a-tiny-column.md) | A moved weight met a tiny column |
+| [1242](1242-no-pause-at-the-deadline.md) | No pause at an outage's deadline |
