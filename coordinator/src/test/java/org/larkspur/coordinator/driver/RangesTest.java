@@ -127,6 +127,15 @@ class RangesTest {
         assertThat(on(0).run(script).isZero()).isTrue();
     }
 
+    /** The perturbed runs refuse it for their margin alone. */
+    @Test
+    void aMissingCellBesideRoundedOnesDoesNotEndAProof() throws InterruptedException {
+        on(0).assertRight("""
+                m = tanh(cbind(as.matrix(mean(p)), as.matrix(NaN))); m = ifelse(is.nan(m), 1, m)
+                B = m + 1e6 * (exp(0.3) - 1.3498588075760032)
+                """);
+    }
+
     @Test
     void sumsAndProductsAloneNeedNoCheckAtTheSites() throws InterruptedException {
         Scripts scripts = new Scripts(on(0).consortium(), "D = read('X'); X = D[, 1:2]\n");
