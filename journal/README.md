@@ -500,3 +500,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1240](1240-what-is-left-of-a-balance.md) | What is left of a balance |
 | [1241](1241-a-moved-weight-met-a-tiny-column.md) | A moved weight met a tiny column |
 | [1242](1242-no-pause-at-the-deadline.md) | No pause at an outage's deadline |
+| [1250](1250-poles-in-late-turns.md) | A pole in the rows of a late turn, and an index that a loop carries (R7) |
+| [1251](1251-the-sign-of-a-zero-in-the-rows.md) | The sign of a zero in the rows (R7) |
+| [1252](1252-what-rests-on-a-whole-sum.md) | The spread about a whole sum, and a whole cell of a table (R7) |
+| [1253](1253-a-missing-cell-ended-a-proof.md) | A missing cell ended a proof (R7) |
