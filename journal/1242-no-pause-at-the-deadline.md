@@ -11,4 +11,7 @@ That left one second for two round trips and the ledger.
 
 **Test.** `PeerOutageTest.onlyTheDecidingTryComesBetweenTheDeadlineAndTheFailure`.
 
+**What the fix broke.** At first it left out every pause after the deadline. A later build that met a busy site there would have used up its tries in seconds. Those tries have their pauses again
+(`triesAfterTheDeadlineHavePausesBetweenThem`). And `MaskedTriesTest` now and then hung: its second job came in the simulated instant of the deciding try, and failed with it. It now comes a tick later.
+
 **Cost.** Nothing. The deciding try still begins no earlier than 120 s into the outage.

@@ -127,6 +127,8 @@ class MaskedTriesTest {
         while (!givenUp.isDone()) {
             tick();
         }
+        // A job that came in the very instant of the deciding try would fail with it.
+        tick();
         failsSlowly = true;
         RowExpr cards = RowExpr.source(CARDS, TestSite.COLS);
         var _ = askForTheProduct(world.hub(), "early", cards);

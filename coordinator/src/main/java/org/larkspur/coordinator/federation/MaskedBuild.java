@@ -93,14 +93,14 @@ final class MaskedBuild {
                 return outcome.get();
             }
             dealer.ifPresent(Dealer::close);
-            if (!isTimedAsAnOutage(replies.get()) && futile.add(dealtAt)) {
+            if (outage.wasGivenUpSince(begun) || (!isTimedAsAnOutage(replies.get()) && futile.add(dealtAt))) {
                 break;
             }
             LOG.info(
                     "{} and {} lost each other, and will start again",
                     pairing.caller().site(),
                     pairing.host().site());
-            for (long ticks = outage.ticksOfPause(); ticks > 0; ticks--) {
+            for (long ticks = outage.ticksOfPause(dealtAt); ticks > 0; ticks--) {
                 hub.awaitTick();
             }
         }

@@ -68,10 +68,11 @@ final class PeerOutage {
                 : Duration.ofNanos(Math.clamp(left, AwakeClock.TICK.toNanos(), TO_CONNECT.toNanos()));
     }
 
-    /** The ticks to wait after a try that failed. None puts off the deciding try, or the failure that follows it. */
-    synchronized long ticksOfPause() {
+    /** The ticks to wait after a try that began then, and failed. None puts off the deciding try. */
+    synchronized long ticksOfPause(long begun) {
         long left = since + LONGEST.toNanos() - clock.nanos();
-        return lasts() ? Math.clamp(Math.ceilDiv(left, AwakeClock.TICK.toNanos()), 0, PAUSE_TICKS) : PAUSE_TICKS;
+        boolean undecided = lasts() && begun - since < LONGEST.toNanos();
+        return undecided ? Math.clamp(Math.ceilDiv(left, AwakeClock.TICK.toNanos()), 0, PAUSE_TICKS) : PAUSE_TICKS;
     }
 
     /** A try has run to its end. */

@@ -77,14 +77,24 @@ class PeerOutageTest {
     /** Of the ten seconds that the promise leaves, three may go to dating the outage, and a busy machine needs the rest. */
     @Test
     void onlyTheDecidingTryComesBetweenTheDeadlineAndTheFailure() {
+        long pause = 0;
         while (!outage.wasGivenUpSince(0)) {
+            pass(AwakeClock.TICK.multipliedBy(pause));
             long begun = now;
             pass(outage.timeToConnect());
             outage.couldNotConnect(begun);
-            pass(AwakeClock.TICK.multipliedBy(outage.ticksOfPause()));
+            pause = outage.ticksOfPause(begun);
         }
 
         assertThat(Duration.ofNanos(now)).isEqualTo(Duration.ofSeconds(124));
+    }
+
+    /** The link may have healed, and a site be busy. Without pauses a build would use up its tries in seconds. */
+    @Test
+    void triesAfterTheDeadlineHavePausesBetweenThem() {
+        secondsUntilGivenUp();
+
+        assertThat(outage.ticksOfPause(now)).isPositive();
     }
 
     @Test
