@@ -12,4 +12,7 @@ was urgent. Values and counts of steps outlive a leader ([0581](0581-leaders-tha
 **Test.** `SharedScanTest` has one for each rule. They show the scheduling, and not the deadline, which only `outages --size stand-in-slowly` can.
 It was run once, unchanged, with seed 4102 on eight cores at `623340d6`, and passed. During the two outages 35 and 29 other jobs came and completed, in a median of 1.4 and 2.3 s.
 
+**It is not cured.** The same run at `704b5594` failed `others-proceed` for eight jobs. The three that it named carry a vector, and waited 135 to 149 s. The machine's other 24 hyperthreads
+were running tests meanwhile. None of the 522 answers was wrong.
+
 **Cost.** More passes in a burst: 0410 saw 73 for about 50 with the first cure alone. That was not measured again.
