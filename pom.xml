@@ -221,7 +221,9 @@
   </build>
 
   <profiles>
-    <!-- Error Prone triples the time to compile, so the tests ask for it and the launcher does not. -->
+    <!-- Gains a build that fails on every warning of Error Prone and the compiler; how many bugs that stops was not
+         measured. Off because it triples the time to compile, so the tests ask for it and the launcher does not. Turn
+         it on before a commit. See journal/0300. -->
     <profile>
       <id>checks</id>
       <build>
@@ -261,7 +263,9 @@
         </plugins>
       </build>
     </profile>
-    <!-- Only bin/fuzz needs the fuzzer. The tests replay what it found without it. -->
+    <!-- Gains fuzzing with coverage, which found planted faults within 150 s, and no real one in 3.3 million inputs.
+         Off because only bin/fuzz needs the fuzzer: the tests replay what it found without it. Turn it on, through
+         bin/fuzz, after changing the parser, the protocol or the gate. See journal/0104. -->
     <profile>
       <id>fuzz</id>
       <dependencies>

@@ -9,6 +9,8 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 def pytest_addoption(parser):
     parser.addoption("--rows", type=int, default=210_000, help="of the generated loans; the stand-in has 2100000")
     parser.addoption("--credit-rows", type=int, default=200_000, help="to which the public credit data are resampled")
+    # Gains a check of the tools where many small lenders withhold cells. Off because it takes ten more sites; what it
+    # finds or costs beyond four was not measured. Turn it on after changing how bins are chosen. See journal/0255.
     parser.addoption("--all-lenders", action="store_true", help="deal the credit data to 14 lenders, not to 4")
     parser.addoption("--rtt-ms", type=float, default=1, help="of the links; the stand-in has 80")
     parser.addoption("--sweep", type=int, default=120, help="jobs in the accuracy sweep; a whole one has 583")

@@ -28,10 +28,19 @@ CLIPPING_SLACK = 0.05
 class Preparation:
     encoding: str | Mapping[str, str] = "auto"
     bins: Bins | Mapping[str, Bins] = DEFAULT_BINS
+    # Gains weights of evidence that only rise or only fall. Off because it merges bins, and hides a true bend. Turn
+    # it on where a scorecard must be monotonic. The gain was not measured. journal/0254 describes the bins.
     monotonic: bool = False
+    # Gains exact standard errors where rare levels would have a part of the Hessian withheld: on the tutorial's data
+    # 0.1 was enough, and 0.05 was not. Off because pooling levels changes the model. Raise it when `std_error` is
+    # NaN. See journal/0256.
     min_frequency: float = 0.0
     impute: str | float | None = "mean"
+    # Gains a coefficient for being missing. Off because it adds features that the caller did not name. Turn it on
+    # where a gap itself says something about the borrower. The gain was not measured. See journal/1232.
     missing_indicator: bool = False
+    # Gains a fit that a few extreme values cannot sway. Off because it changes the data, and slows the scan. Turn it
+    # on for heavy-tailed columns. The gain was not measured. See journal/0163 and journal/0834.
     winsorize: float = 0.0
 
     def _check_preparation(self, variables: Sequence[Variable], has_classes: bool) -> None:

@@ -42,6 +42,8 @@ def woe(
     label: str,
     *,
     bins: Bins = 10,
+    # Gains weights of evidence that only rise or only fall. Off because it merges bins, and hides a true bend. Turn
+    # it on where a scorecard must be monotonic. The gain was not measured. journal/0254 describes the bins.
     monotonic: bool = False,
     where: str | None = None,
 ) -> WeightOfEvidence:
@@ -58,6 +60,8 @@ def information_values(
     columns: Columns = None,
     *,
     bins: Bins = 10,
+    # Gains weights of evidence that only rise or only fall. Off because it merges bins, and hides a true bend. Turn
+    # it on where a scorecard must be monotonic. The gain was not measured. journal/0254 describes the bins.
     monotonic: bool = False,
     where: str | None = None,
 ) -> Any:

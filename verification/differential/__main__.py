@@ -30,8 +30,12 @@ def parsed_arguments() -> argparse.Namespace:
     parser.add_argument("--checkout", type=Path, default=ROOT, help="whose engine is tested")
     parser.add_argument("--force", action="append", default=[], metavar="CHOICE=VALUE", help="as in a submission")
     parser.add_argument("--at-once", type=int, default=8, help="jobs")
+    # Gains a shorter script for each finding. Off because each one takes many more jobs. Turn it on once a seed has
+    # failed. The gain was not measured, and no journal entry covers it.
     parser.add_argument("--shrink", type=int, default=0, metavar="N", help="findings of each kind on each cluster")
     parser.add_argument("--findings", type=Path, default=ROOT / ".build" / "differential", help="a folder")
+    # Gains the text of a seed's script. Off because nothing is then checked. Turn it on to study a finding. The gain
+    # was not measured, and no journal entry covers it.
     parser.add_argument("--print", action="store_true", help="print the scripts, and run nothing")
     return parser.parse_intermixed_args()
 

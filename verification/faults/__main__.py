@@ -34,7 +34,11 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="of the data, the jobs and the random faults")
     parser.add_argument("--faults", type=int, default=100, help="how many the random scenario draws")
     parser.add_argument("--fault-seed", type=int, help="draws other faults for the same data and jobs")
+    # Gains a check of a site on Spark under every fault. Off because it needs Spark and more processes. Turn it on
+    # after changing the gateway or the workers. The gain was not measured. See journal/0410.
     parser.add_argument("--workers", type=int, default=0, help="gives the largest lender so many, in every scenario")
+    # Gains a check of masked products under every fault. Off because sites do not opt in by default, and the builds
+    # add load. Turn it on after changing masked exchange. The gain was not measured. See journal/0410.
     parser.add_argument("--allow-masked-joins", action="store_true", help="adds joined jobs to every scenario")
     parser.add_argument("--clusters", type=int, help="how many run side by side; default: what the machine allows")
     parser.add_argument("--dir", type=Path, default=ROOT / "target" / "promises", help="for the data and the records")

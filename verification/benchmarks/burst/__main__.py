@@ -36,6 +36,8 @@ def parse_options() -> argparse.Namespace:
     add("--plot", type=Path, metavar="FILE.svg", help="draw every job's wait there")
     add("--data", type=Path, metavar="FOLDER", help="keep the data there, and reuse it if rows and seed are the same")
     add("--dir", type=Path, metavar="RUN", help="run the cluster in this new folder, and keep its logs")
+    # Saves the time of the pooled batch, which was not measured as a gain. Off because an earlier run's time may come
+    # from a machine under other load. Turn it on to compare builds on the same data. See journal/0047.
     add("--skip-pooled", action="store_true", help="take the pooled answers and time from an earlier run in --data")
     options = parser.parse_args()
     options.jobs = options.jobs or (80 if options.mix == "descent" else 200)

@@ -10,6 +10,8 @@ public final class Printing {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
+    // Gains output that a program can parse. Off because a person reads the text more easily. Turn it on in scripts.
+    // The gain was not measured, and no journal entry covers it.
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 

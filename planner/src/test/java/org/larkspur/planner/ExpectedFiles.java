@@ -23,6 +23,9 @@ final class ExpectedFiles {
                     .sorted()
                     .map(name -> DynamicTest.dynamicTest(name, () -> {
                         String actual = plan.apply(name, Files.readString(folder.resolve(name + ".dml")));
+                        // Saves editing the expected plans by hand. Off because every plan then passes. Turn it on
+                        // after a deliberate change to the planner, and read the diff. The gain was not measured, and
+                        // no journal entry covers it.
                         if (System.getProperty("plans.update") != null) {
                             Files.writeString(folder.resolve(name + ".plan"), actual);
                         }

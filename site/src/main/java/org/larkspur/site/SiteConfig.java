@@ -16,14 +16,19 @@ import org.larkspur.site.boundary.KeptSegments;
  * @param stateDir the imported data and the spill space, all of which can be rebuilt
  * @param sourceDir the first version's {@code <dataset>.parquet} or {@code .csv} files, which must stay there
  * @param boundaryLogCopy the boundary log's second copy, outside {@code stateDir}
- * @param boundaryLogArchives folders that each receive the log's old segments, compressed; with none, they stay in the log
+ * @param boundaryLogArchives folders that each receive the log's old segments, compressed; with none, they stay in the log.
+ *     An archive gains a log that stops growing, and one burst's lines were 3.9 times smaller there. There is none unless
+ *     the operator names one, because an auditor must then be given that folder too. Name one at a site that runs for
+ *     long. See journal/0290
  * @param markDir what a site with an old or empty disk must still know: its fence, what it has published, and the
  *     ranges of rows that it has served under masks
  * @param keyDigestSecret a file of random bytes that all sites share and no coordinator holds
  * @param siteSecret a file of random bytes that only this site holds; it keys version names and random folds, and admits
  *     publications
  * @param partners where to dial for masked exchange. With none, that module is not loaded. A site opens a port only if it
- *     finds its own name here
+ *     finds its own name here. They gain products of two sites' columns, and are left out by default so that the site
+ *     has no code that sends masked rows. List them when the policy opts in: {@code SitePolicy} has the cost. See
+ *     journal/0005 and journal/0280
  * @param memoryBytes the budget for all that grows with rows
  * @param diskShare of the free space under {@code stateDir}, that the spill may count on; 1 unless sites share a disk
  * @param http where health, metrics and publication are served

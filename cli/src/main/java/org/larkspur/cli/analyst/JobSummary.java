@@ -34,6 +34,8 @@ final class JobSummary {
     @Mixin
     private OutputFiles files;
 
+    // Gains output that a program can parse. Off because a person reads the text more easily. Turn it on in scripts.
+    // The gain was not measured, and no journal entry covers it.
     @Option(names = "--json", description = "Print the job as JSON, with the files that were saved.")
     private boolean json;
 

@@ -27,9 +27,14 @@ public final class RunCommand extends Subcommand {
     @Mixin
     private JobSummary report;
 
+    // Gains a free terminal while the job runs. Off because most callers want the results and the job's exit code.
+    // Turn it on for a long job, or to submit several. The gain was not measured, and no journal entry covers it.
     @Option(names = "--detach", description = "Print the job's id and return. 'larkspur fetch' picks it up.")
     private boolean detach;
 
+    // Gains a run with no cluster, in which rows may be printed. Off because it needs every site's files, and has no
+    // privacy rules or accuracy check. Turn it on to develop a script on synthetic data. The gain was not measured.
+    // See journal/0119 and journal/0539.
     @Option(
             names = "--pooled",
             paramLabel = "DATA",

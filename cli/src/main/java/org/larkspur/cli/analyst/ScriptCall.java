@@ -15,6 +15,9 @@ final class ScriptCall {
     @Option(names = "--tolerance", paramLabel = "ERROR", description = "The relative error to accept. Default: 1e-9.")
     private Double tolerance;
 
+    // Gains a way to compare plans. Off because the planner's own choice took at most 1.18 times as long as the best
+    // forced one in 32 cases, and a wrong one over three times. Turn it on to measure a plan, or where the planner is
+    // seen to choose badly. See journal/0161.
     @Option(
             names = "--force",
             paramLabel = "CHOICE=ALTERNATIVE",

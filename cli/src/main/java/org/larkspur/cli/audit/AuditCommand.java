@@ -33,6 +33,9 @@ public final class AuditCommand extends CommandBase implements Callable<Integer>
     @Parameters(paramLabel = "FOLDER", description = "Either copy of the log.")
     private Path folder;
 
+    // Gains the detection of a log that was rolled back or forged, up to the anchor's line. Off because the file must
+    // be fetched from the coordinators. Turn it on for every real audit. There is no figure to measure. See
+    // journal/0030.
     @Option(
             names = "--anchor",
             paramLabel = "FILE",

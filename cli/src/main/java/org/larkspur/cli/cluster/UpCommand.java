@@ -43,12 +43,18 @@ final class UpCommand extends Subcommand {
             description = "A site's budget for all that grows with rows. Default: 64MiB.")
     private Optional<ByteSize> siteMemory = Optional.empty();
 
+    // Replication gains jobs that go on when a coordinator is lost: with the leader killed late, they took 1.12 to
+    // 1.18 times as long. Off, at 1, because it takes two more processes, and on one machine they share a disk
+    // anyway. Give 3 to rehearse failures. See journal/0230.
     @Option(names = "--coordinators", paramLabel = "N", description = "Three survive the loss of one. Default: 1.")
     private Optional<Integer> coordinators = Optional.empty();
 
     @Option(names = "--analysts", paramLabel = "N", description = "How many tokens to issue. Default: 200.")
     private Optional<Integer> analysts = Optional.empty();
 
+    // Gains a scan on several machines: eight workers took 49 s over a burst that one took 162 to 274 s for. Off
+    // because one worker is no faster than none, and a lone job pays about 20 ms a round trip. A local cluster's
+    // workers share one machine, so turn it on here only to rehearse such a site. See journal/0115 and journal/0171.
     @Option(
             names = "--workers",
             paramLabel = "SITE=N",
@@ -56,6 +62,10 @@ final class UpCommand extends Subcommand {
                     "That site scans on a Spark cluster of N workers; 0 ends that. May be repeated. See docs/workers.md.")
     private Map<String, Integer> workers = new HashMap<>();
 
+    // Gains products of a lender's and a partner's columns, which are otherwise refused. Off because masked rows
+    // leave the sites, and are safe only if the coordinator colludes with neither. On 2.1 million rows the first such
+    // job took 114 s and 12.2 GB on one link, and the next 0.45 s. Turn it on to try joined models. See journal/0005
+    // and journal/0064.
     @Option(
             names = "--allow-masked-joins",
             description = "Every site opts in to masked exchange. See docs/partners.md.")

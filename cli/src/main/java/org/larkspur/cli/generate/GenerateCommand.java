@@ -40,6 +40,8 @@ public final class GenerateCommand extends Subcommand {
     @Option(names = "--out", paramLabel = "DATA", description = "Gets one folder for each site.")
     private Path out;
 
+    // Gains files that any tool can read. Off because Parquet keeps the columns' types and needs no parsing. Turn it
+    // on to look at the rows, or to try the CSV import. The gain was not measured, and no journal entry covers it.
     @Option(names = "--csv", description = "Write CSV instead of Parquet.")
     private boolean csv;
 

@@ -6,7 +6,9 @@ import java.util.Map;
  * How to run a script, as opposed to what it computes.
  *
  * @param tolerance the relative error that the analyst accepts
- * @param force alternatives to take whatever they cost, by the name of the choice; for comparing plans
+ * @param force alternatives to take whatever they cost, by the name of the choice. They gain a way to compare plans.
+ *     There are none by default, because the planner's own choice took at most 1.18 times as long as the best forced one
+ *     in 32 cases. Give one to measure a plan, or where the planner is seen to choose badly. See journal/0161
  */
 public record RunOptions(double tolerance, Map<String, String> force) {
     public static final double DEFAULT_TOLERANCE = 1e-9;

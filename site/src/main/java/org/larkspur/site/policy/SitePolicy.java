@@ -19,7 +19,11 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param analysts the names of those admitted, or {@code "*"} for all
  * @param datasets the names of those that may be read, or {@code "*"} for all
  * @param scripts the files of the approvals of those that may run, relative to the policy's, or {@code "*"} for all
- * @param maskedJoinsWith the sites that may be sent masked rows, or {@code "*"} for all; usually none
+ * @param maskedJoinsWith the sites that may be sent masked rows, or {@code "*"} for all. Naming one gains products of
+ *     the two sites' columns, which are otherwise refused. There are usually none, because masked rows are not
+ *     aggregates, and approvals do not cover them. On 2.1 million rows the first such job took 114 s and 12.2 GB on one
+ *     link. Name a site only if every admitted analyst may be trusted with rows, and the coordinator not to collude.
+ *     See journal/0005 and journal/0064
  */
 public record SitePolicy(
         int threshold, Set<String> analysts, Set<String> datasets, Set<String> scripts, Set<String> maskedJoinsWith) {
