@@ -14,13 +14,17 @@ GROUPS = {
         "sweep": {"run_sweep"},
         "scripts": {"run_scripts"},
         "differential": {"test_no_script_gets_a_wrong_answer_and_few_are_refused"},
-        "oracle": {"test_systemds_agrees_with_the_oracle"},
-        "joins": {"test_no_script_on_a_partners_columns_gets_a_wrong_answer"},
+        "oracle": {"test_systemds_agrees_with_the_oracle", "test_what_was_once_wrong_no_longer_is"},
+        "joins": {
+            "test_no_script_on_a_partners_columns_gets_a_wrong_answer",
+            "test_no_loop_with_hidden_feedback_gets_a_wrong_answer",  # here only to even out the groups' times
+        },
         "loops": {"test_differential.py"},
     },
     "tools": {
         "credit": {"credit_cluster"},
         "tutorial": {"test_tutorial.py"},
+        "partners": {"test_partner_models.py"},
     },
     "joined": {
         "broken-link": {"test_a_broken_link_fails_its_products_on_time_and_holds_up_no_others"},
