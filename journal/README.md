@@ -504,3 +504,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1251](1251-the-sign-of-a-zero-in-the-rows.md) | The sign of a zero in the rows (R7) |
 | [1252](1252-what-rests-on-a-whole-sum.md) | The spread about a whole sum, and a whole cell of a table (R7) |
 | [1253](1253-a-missing-cell-ended-a-proof.md) | A missing cell ended a proof (R7) |
+| [1320](1320-a-new-dataset-that-no-leader-knew.md) | A new dataset of which no leader knew |
+| [1321](1321-a-damaged-list-of-versions.md) | A flipped bit in a site's list of versions |
+| [1322](1322-the-anchor-of-an-unlisted-site.md) | A site lost its anchor while it was not listed |
+| [1323](1323-two-parquet-types.md) | Two Parquet types that were misread |
+| [1324](1324-three-faults-of-the-estimators.md) | Three faults of the estimators |

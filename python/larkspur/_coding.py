@@ -16,6 +16,8 @@ FIRST_DAY, LAST_DAY = ((day - EPOCH.date()).days for day in (date.min, date.max)
 # How the sites read a missing cell: the first in any case, and the second only where no level could be meant.
 MISSING_CELLS = {"", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null"}
 MISSING_NUMBERS = {"?", ".", "\\N", "None"}
+# What the sites strip from a cell. Python's own list also has the no-break spaces, which tell levels apart there.
+BLANKS = "".join(blank for blank in map(chr, range(0x3001)) if blank.isspace() and blank not in "\x85\xa0\u2007\u202f")
 ENDLESS = re.compile("[+-]?inf(inity)?", re.IGNORECASE)
 TRUTH = dict.fromkeys(["true", "t", "yes", "y", "1"], 1.0) | dict.fromkeys(["false", "f", "no", "n", "0"], 0.0)
 
@@ -77,13 +79,17 @@ def _coded(column: Column, cells: Any) -> Matrix:
     return np.array([codes[cell] for cell in cells], dtype=np.float64)
 
 
+def _stripped(text: str) -> str:
+    return text.strip(BLANKS)
+
+
 def _code(column: Column, cell: Any) -> float:
-    text = str(cell).strip()
+    text = _stripped(str(cell))
     if not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>"):
         return np.nan
     # Even a level with the cell's own text is in doubt if another, such as 1.10 beside 1.1, gives the same cell.
     read_as = _levels_read_as(cell, column)
-    if text in (levels := [level.strip() for level in column.levels]):
+    if text in (levels := list(map(_stripped, column.levels))):
         return levels.index(text) + 1.0
     if text.lower() in MISSING_CELLS or (column.kind != "text" and text in MISSING_NUMBERS):
         return np.nan
@@ -111,7 +117,7 @@ def _levels_read_as(cell: Any, column: Column) -> list[str]:
         except (TypeError, ValueError):
             return False
 
-    found = [] if isinstance(cell, str) else [level for level in map(str.strip, column.levels) if gives_cell(level)]
+    found = [] if isinstance(cell, str) else [level for level in map(_stripped, column.levels) if gives_cell(level)]
     if len(found) > 1:
         raise ValueError(f"{cell!r} in the column '{column.name}' could be {' or '.join(found)}: give it as text")
     return found

@@ -251,7 +251,7 @@ def _noting_constant(encoder: Numeric, block: str, variance: float) -> Task[Nume
         raise errors.NumericallyUnstable(f"the values of '{name}' are too small to be squared", remedy)
     if not math.sqrt(abs(variance)) < 1e-14 * abs(mean):
         return encoder
-    if encoder.complete and exact_variance > (1e-15 * mean) ** 2:
+    if exact_variance > (1e-15 * mean) ** 2:
         remedy = f'Leave it out of `columns`, or centre it, as in "({expression}) - {mean:.15g}".'
         raise errors.NumericallyUnstable(f"the values of '{name}' differ only in their last digits", remedy)
     return replace(encoder, constant=float(mean))

@@ -8,7 +8,7 @@ import numpy as np
 
 from . import _arguments, _dml
 from ._classing import Label
-from ._encoders import Encoder
+from ._encoders import Encoder, Numeric
 from ._linear_model import LinearModel
 from ._survey import Survey
 from .client import Arguments
@@ -45,7 +45,9 @@ class Ridge(LinearModel):
         self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
     ) -> None:
         """ridge.dml needs only X'X, which jobs share and which partners can build by masked exchange."""
-        if (values["weight"], values["offset"]) == ("1", "0"):
+        # Only glm.dml holds a constant column's coefficient at zero where no penalty does.
+        singular = self.alpha == 0 and any(isinstance(e, Numeric) and e.constant is not None for e in encoders)
+        if (values["weight"], values["offset"]) == ("1", "0") and not singular:
             self._run(survey, "ridge.dml", {"alpha": float(self.alpha)}, encoders, {"y": values["y"]})
         else:
             super()._solve_with_hessian(survey, args, encoders, values)

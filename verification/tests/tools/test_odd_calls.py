@@ -41,6 +41,7 @@ def _loans(rows: int = 3000) -> pd.DataFrame:
     later = {"grade": grade, "home": np.where(rare, "own", home)}
     for name, outlier, least in (("units", 100, 0.5), ("size", 30, -2), ("cost", 0, -2)):
         later[name] = np.where(heavy, outlier, random.uniform(least, 2, rows))
+    later["tenure"] = np.where(x > 0, "rent", "rent\xa0")
     return pd.DataFrame(columns | named | later)
 
 
@@ -48,7 +49,7 @@ LOANS = _loans()
 
 
 def _column(name: str) -> dict:
-    if name in ("status", "arrears", "zip", "grade", "home"):
+    if name in ("status", "arrears", "zip", "grade", "home", "tenure"):
         return {"name": name, "kind": "text", "levels": sorted(set(LOANS[name]))}
     return {"name": name, "kind": "date" if name in ("opened", "closed", "due") else "number"}
 
@@ -216,7 +217,9 @@ def test_a_fit_that_fails_leaves_nothing_of_the_last(client):
             use()
 
 
-@pytest.mark.parametrize("column", ["x * 1e-200", "(1 + even) * 1e-200", "1e7 + even * 1e-7"])
+@pytest.mark.parametrize(
+    "column", ["x * 1e-200", "(1 + even) * 1e-200", "1e7 + even * 1e-7", "1e7 + even * 1e-7 + 0 * acct"]
+)
 def test_a_column_that_varies_is_not_taken_for_a_constant(client, column):
     with pytest.raises(errors.NumericallyUnstable, match="the values of"):
         GLM(client=client).fit("loans", "claims", [column])
@@ -234,6 +237,17 @@ def test_a_constant_with_gaps_leaves_only_their_indicator(client):
     model = GLM(missing_indicator=True, client=client).fit("loans", "x", [fee])
     assert_allclose(model.predict(LOANS), LOANS.x.groupby(gaps).transform("mean"), atol=1e-9)
     assert_allclose(PCA(1, missing_indicator=True, client=client).fit("loans", columns=[fee]).mean_, [0.1, gaps.mean()])
+
+
+def test_least_squares_gives_a_constant_column_no_weight(client):
+    model = Ridge(alpha=0, client=client).fit("loans", "claims", ["x", "fee"])
+    slope, intercept = np.polyfit(LOANS.x, LOANS.claims, 1)
+    assert_allclose([*model.coef_, model.intercept_], [slope, 0, intercept], rtol=1e-9)
+
+
+def test_a_no_break_space_tells_levels_apart_at_home_as_at_the_sites(client):
+    model = Ridge(alpha=0, client=client).fit("loans", "x", ["tenure"])
+    assert_allclose(model.predict(LOANS), LOANS.x.groupby(LOANS.tenure).transform("mean"), atol=1e-9)
 
 
 def test_a_number_that_two_levels_would_give_is_refused_though_it_is_spelled_as_one(client):

@@ -140,7 +140,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.api(credentials),
                 ledger,
                 jobs,
-                new Sites(hub::catalog, hub::health, hub::unheardFounders),
+                new Sites(hub::catalog, hub::health, hub::unheardFounders, hub::formerAnchors),
                 meters));
         measure(meters, ledger, jobs, hub);
         own(new CoordinatorWarmUp(

@@ -207,7 +207,8 @@ public final class Coordinators implements AutoCloseable {
                     new Sites(
                             () -> new Catalog(List.of(LOANS)),
                             () -> List.of(lenderHealth),
-                            () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of()),
+                            () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of(),
+                            Map::of),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
             ledger.start(this);
         }

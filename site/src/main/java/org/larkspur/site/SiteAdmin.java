@@ -35,7 +35,8 @@ public final class SiteAdmin {
     private SiteAdmin() {}
 
     /**
-     * Returns once the running site has recorded the new version, and new jobs will pin it.
+     * Returns once the running site has recorded the new version, and new jobs will pin it. If it adds a dataset, that
+     * takes a leader's confirmation too.
      *
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
@@ -95,6 +96,7 @@ public final class SiteAdmin {
                 case HttpURLConnection.HTTP_OK -> Optional.of(published(text(call.getInputStream())));
                 case HttpURLConnection.HTTP_UNAVAILABLE -> Optional.empty();
                 case HttpURLConnection.HTTP_BAD_REQUEST -> throw new ImportException(text(call.getErrorStream()));
+                case HttpURLConnection.HTTP_GATEWAY_TIMEOUT -> throw new IOException(text(call.getErrorStream()));
                 default -> throw new IOException(config.name() + " could not publish: " + text(call.getErrorStream()));
             };
         } finally {
@@ -112,7 +114,7 @@ public final class SiteAdmin {
         return body == null ? "" : new String(body.readAllBytes(), UTF_8);
     }
 
-    private static void pause() throws InterruptedIOException {
+    static void pause() throws InterruptedIOException {
         try {
             Thread.sleep(RETRY);
         } catch (InterruptedException e) {

@@ -8,6 +8,7 @@ import java.net.HttpURLConnection;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -15,9 +16,13 @@ import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Published;
+import org.larkspur.site.store.SiteStore;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
 final class SiteHttp implements AutoCloseable {
+    /** Long enough for an election. */
+    private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
+
     private final SiteConfig config;
     private final OperatorPages pages;
     private volatile Optional<SiteNode> node = Optional.empty();
@@ -87,13 +92,32 @@ final class SiteHttp implements AutoCloseable {
             return new Reply(HttpURLConnection.HTTP_UNAVAILABLE, TEXT, "the site is still starting");
         }
         try {
-            Published published = running.get().store().publishAndReport(Path.of(folder));
+            SiteStore store = running.get().store();
+            Published published = store.publishAndReport(Path.of(folder));
+            if (!awaitConfirmation(store)) {
+                return new Reply(
+                        HttpURLConnection.HTTP_GATEWAY_TIMEOUT,
+                        TEXT,
+                        "%s serves version %s, but no leading coordinator has confirmed its new datasets. Until one has, jobs on them may run without this site's rows. Publish the same folder again to find out"
+                                .formatted(config.site(), published.version()));
+            }
             return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary());
         } catch (ImportException | InvalidPathException e) {
             return new Reply(HttpURLConnection.HTTP_BAD_REQUEST, TEXT, e.getMessage());
         } catch (IOException e) {
             return new Reply(HttpURLConnection.HTTP_INTERNAL_ERROR, TEXT, e.toString());
         }
+    }
+
+    private static boolean awaitConfirmation(SiteStore store) throws IOException {
+        long deadline = System.nanoTime() + TIME_TO_CONFIRM.toNanos();
+        while (store.hasUnconfirmedDatasets()) {
+            if (System.nanoTime() - deadline > 0) {
+                return false;
+            }
+            SiteAdmin.pause();
+        }
+        return true;
     }
 
     private boolean isProof(String proof, String folder) throws IOException {

@@ -105,6 +105,16 @@ class SiteMainTest {
     }
 
     @Test
+    void doesNotConfirmANewDatasetOfWhichNoLeaderKnows() throws Exception {
+        start();
+        Path next = loans("next", 2);
+        Files.move(next.resolve("loans.csv"), next.resolve("margins.csv"));
+
+        assertThatThrownBy(() -> SiteAdmin.publish(config, next))
+                .hasMessageContaining("no leading coordinator has confirmed its new datasets");
+    }
+
+    @Test
     void refusesBadDataAndStrangers() throws Exception {
         start();
         Path bad = loans("bad", 2);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.SiteRegister;
@@ -70,6 +71,56 @@ class MembershipTest {
         Future<Federation> needsIt = world.opening(FIRST, "last", LOANS);
         world.advance(20);
         assertThat(needsIt).isNotDone();
+    }
+
+    @Test
+    void aNewDatasetIsConfirmedOnlyOnceEveryLaterLeaderWillWaitForItsSite() throws Exception {
+        DatasetName added = new DatasetName("added");
+        TestSite site = world.lender2;
+        world.started().advance(3);
+        world.lender1.publish(added, 1);
+        world.cut(site.id.name());
+        site.publish(LOANS, 1);
+        assertThat(site.store.hasUnconfirmedDatasets()).isFalse();
+
+        site.publish(added, 1);
+        world.advance(10);
+        world.restart(site);
+        site.publish(added, 1);
+        assertThat(site.store.hasUnconfirmedDatasets()).isTrue();
+
+        world.heal(site.id.name());
+        world.advance(30);
+        assertThat(site.store.hasUnconfirmedDatasets()).isFalse();
+
+        world.kill(site);
+        leadAnew(2);
+        Future<Federation> job = world.opening(FIRST, "job", added);
+        world.advance(20);
+        assertThat(job).isNotDone();
+    }
+
+    @Test
+    void aLeaderThatCannotCommitConfirmsNoDataset() throws Exception {
+        SiteRegister ledger = world.register;
+        world.started().advance(3);
+        world.register = new SiteRegister() {
+            @Override
+            public Map<String, byte[]> withPrefix(String prefix) {
+                return ledger.withPrefix(prefix);
+            }
+
+            @Override
+            public CompletableFuture<Void> put(String key, byte[] value) {
+                return CompletableFuture.failedFuture(new IllegalStateException("deposed"));
+            }
+        };
+        leadAnew(2);
+
+        world.lender1.publish(new DatasetName("added"), 1);
+        world.advance(20);
+
+        assertThat(world.lender1.store.hasUnconfirmedDatasets()).isTrue();
     }
 
     @Test

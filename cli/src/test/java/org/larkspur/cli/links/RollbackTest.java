@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.site.boundary.Anchors;
@@ -74,6 +76,24 @@ class RollbackTest {
         world.advance(5);
         assertThat(anchorAt(FIRST)).isEqualTo(anchor);
         assertThat(anchorAt(SECOND)).isEqualTo(anchor);
+    }
+
+    @Test
+    void aSiteThatIsUnlistedForAWhileKeepsItsAnchor() throws Exception {
+        for (int term = 2; term <= 3; term++) {
+            world.restart(FIRST, List.of(world.lender2.id, world.partner.id));
+            world.hub().lead(term);
+            world.advance(10);
+        }
+        Map<SiteId, Anchor> forAuditors = world.hub().formerAnchors();
+
+        world.restart(FIRST);
+        world.restart(SECOND);
+        world.hub().lead(4);
+        world.restart(site);
+
+        assertServesNothing(FIRST);
+        assertThat(forAuditors).isEqualTo(Map.of(site.id, anchor));
     }
 
     @Test

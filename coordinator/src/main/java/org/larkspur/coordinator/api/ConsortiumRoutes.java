@@ -138,6 +138,7 @@ final class ConsortiumRoutes {
     private SortedMap<String, Anchor> knownAnchors() {
         jobs.confirmLead();
         SortedMap<String, Anchor> anchors = new TreeMap<>();
+        sites.formerAnchors().get().forEach((site, anchor) -> anchors.put(site.name(), anchor));
         for (SiteHealth site : sites.health().get()) {
             site.anchor().ifPresent(anchor -> anchors.put(site.site().name(), anchor));
         }

@@ -35,6 +35,7 @@ final class LeaderHandoff {
     private final Map<SiteId, DataVersion> recorded = new HashMap<>();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long rollIsDue;
+    private volatile Map<SiteId, Anchor> formerAnchors = Map.of();
     private volatile boolean founded;
     private boolean foundingRecorded;
 
@@ -58,6 +59,7 @@ final class LeaderHandoff {
                         member.site(),
                         Messages.parse(Wire.Announcement.getDefaultInstance(), ByteString.copyFrom(bytes)));
                 member.recall(announcement);
+                member.recorded(announcement.version());
                 recorded.put(member.site(), announcement.version());
             }
             Wire.Roll.Entry entry = roll.getSitesMap().get(member.site().name());
@@ -68,6 +70,7 @@ final class LeaderHandoff {
                 }
             }
         }
+        formerAnchors = anchorsOfUnlistedSites(roll);
         foundingRecorded = entries.containsKey(FOUNDED);
         // Older releases left no mark, but their roll lists the sites that they had.
         founded = foundingRecorded
@@ -76,6 +79,11 @@ final class LeaderHandoff {
                                 .allMatch(site -> entries.containsKey(ANNOUNCEMENT + site)));
         writing = CompletableFuture.completedFuture(null);
         rollIsDue = scheduler.nanos();
+    }
+
+    /** Of the sites that are not listed now. Their logs may yet be audited, and they may be listed again. */
+    Map<SiteId, Anchor> formerAnchors() {
+        return formerAnchors;
     }
 
     /** Whether the register has an announcement of every site that the consortium had at some time. */
@@ -104,7 +112,8 @@ final class LeaderHandoff {
             member.announcement().ifPresent(news -> {
                 if (!news.version().equals(recorded.put(member.site(), news.version()))) {
                     puts.add(register.put(
-                            ANNOUNCEMENT + member.site(), news.encode().toByteArray()));
+                                    ANNOUNCEMENT + member.site(), news.encode().toByteArray())
+                            .thenRun(() -> member.recorded(news.version())));
                 }
             });
         }
@@ -113,6 +122,17 @@ final class LeaderHandoff {
             puts.add(register.put(ROLL, roll().toByteArray()));
         }
         writing = CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new));
+    }
+
+    private Map<SiteId, Anchor> anchorsOfUnlistedSites(Wire.Roll roll) {
+        Map<SiteId, Anchor> anchors = new HashMap<>();
+        roll.getSitesMap().forEach((site, entry) -> {
+            if (entry.hasAnchor()) {
+                anchors.put(new SiteId(site), Anchor.decode(entry.getAnchor()));
+            }
+        });
+        members.forEach(member -> anchors.remove(member.site()));
+        return Map.copyOf(anchors);
     }
 
     private Wire.Roll roll() {
@@ -124,6 +144,9 @@ final class LeaderHandoff {
             member.anchor().ifPresent(anchor -> entry.setAnchor(anchor.encode()));
             roll.putSites(member.site().name(), entry.build());
         }
+        formerAnchors.forEach((site, anchor) -> roll.putSites(
+                site.name(),
+                Wire.Roll.Entry.newBuilder().setAnchor(anchor.encode()).build()));
         return roll.build();
     }
 }

@@ -52,6 +52,7 @@ final class Member {
     private long foreignFence;
     private volatile Optional<Announcement> announcement = Optional.empty();
     private volatile Optional<Anchor> anchor = Optional.empty();
+    private volatile Optional<DataVersion> recorded = Optional.empty();
 
     /** When the beat with the anchor was sent, until the site echoes it and so says that its log has that line. */
     private OptionalLong anchorSentAt = OptionalLong.empty();
@@ -144,6 +145,11 @@ final class Member {
         }
     }
 
+    /** That version's announcement is durable. The site is told, since it confirms no new dataset until then. */
+    void recorded(DataVersion version) {
+        recorded = Optional.of(version);
+    }
+
     /**
      * The site may have connected before this coordinator knew the stored anchor. It gets it now, ahead of any work on
      * the same link, and hangs up if its log lacks that line.
@@ -218,6 +224,7 @@ final class Member {
         if (session.isPresent()) {
             Wire.Beat.Builder beat =
                     Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(true);
+            recorded.filter(_ -> term != Hub.FOLLOWING).ifPresent(version -> beat.setRecordedVersion(version.name()));
             leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
                     .addVersions(version.map(DataVersion::name).orElse("")));
             beat(LinkKind.MAIN, beat);

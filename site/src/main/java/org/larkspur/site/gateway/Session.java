@@ -131,6 +131,9 @@ final class Session {
             }
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
+        if (!beat.getRecordedVersion().isEmpty()) {
+            site.recordedByALeader(new DataVersion(beat.getRecordedVersion()));
+        }
         admitted = true;
         announce();
         heartbeats.answer(beat, attempts.fence());

@@ -3,6 +3,7 @@ package org.larkspur.site.gateway;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.MissingLine;
@@ -38,6 +39,10 @@ final class SiteStatus {
 
     Snapshot current() {
         return store.current();
+    }
+
+    void recordedByALeader(DataVersion version) {
+        store.recordedByALeader(version);
     }
 
     LogHead logHead() {

@@ -32,8 +32,13 @@ final class ParquetReader extends FormatReader {
     /** Rows are turned from columns in tiles that stay in the processor's cache. */
     private static final int TILE_ROWS = 128;
 
+    private static final int MOST_EXACT_DIGITS = 38;
+
     /** @param reference by position, since DuckDB renames a column whose name another has in any case */
-    private record Stored(String reference, String type) {}
+    private record Stored(String reference, String type, boolean wideDecimal) {}
+
+    /** @param digits 0 unless it is a decimal */
+    private record Declared(String name, int digits) {}
 
     private final String table;
     private final List<String> header = new ArrayList<>();
@@ -75,8 +80,20 @@ final class ParquetReader extends FormatReader {
         if (needsDecoding(field)) {
             return "coalesce(" + text(column, field) + ", '')";
         }
-        String number = field.kind() == Column.Kind.DATE ? days(column) : column.reference + "::DOUBLE";
+        String number = field.kind() == Column.Kind.DATE ? days(column) : number(column);
         return "coalesce(" + number + ", 'NaN'::DOUBLE)";
+    }
+
+    /**
+     * DuckDB reads a wider decimal than its own by inexact arithmetic, so 1.14 would exceed 1.14. The error is under half
+     * the step between numbers of 15 digits, so those can be had back.
+     */
+    private static String number(Stored column) {
+        String nearest = "printf('%.15g', @)::DOUBLE";
+        String number = column.wideDecimal
+                ? "CASE WHEN abs(" + nearest + " - @) <= 5e-16 * abs(@) THEN " + nearest + " ELSE @ END"
+                : "@::DOUBLE";
+        return number.replace("@", column.reference);
     }
 
     /**
@@ -100,11 +117,11 @@ final class ParquetReader extends FormatReader {
 
     /** DuckDB gives no epoch for an endless date, and would round the last nanosecond of a day into the next. */
     private static String days(Stored column) {
-        String microseconds = column.type.equals("TIMESTAMP_NS")
+        String microseconds = column.type.endsWith("_NS")
                 ? "(epoch_ns(@) - (epoch_ns(@) % 1000 + 1000) % 1000) // 1000"
                 : "epoch_us(@)";
         return ("CASE WHEN isinf(@) THEN @::VARCHAR::DOUBLE ELSE (" + microseconds + ")::DOUBLE / 86400e6 END")
-                .replace("@", column.reference);
+                .replace("@", column.reference + (column.type.equals("TIMESTAMPTZ_NS") ? "::TIMESTAMP_NS" : ""));
     }
 
     @Override
@@ -173,13 +190,18 @@ final class ParquetReader extends FormatReader {
     private void describe(String literal) throws ImportException {
         try (Connection connection = connect();
                 Statement statement = connection.createStatement()) {
-            List<String> names = outermostNames(statement, literal);
+            List<Declared> fields = outermostFields(statement, literal);
             try (ResultSet description = statement.executeQuery("DESCRIBE SELECT * FROM " + table)) {
                 for (int at = 0; description.next(); at++) {
-                    String name = names.get(at);
+                    String name = fields.get(at).name;
                     if (!PANDAS_INDEX.matcher(name).matches()) {
                         header.add(name);
-                        stored.put(name, new Stored("#" + (at + 1), description.getString("column_type")));
+                        stored.put(
+                                name,
+                                new Stored(
+                                        "#" + (at + 1),
+                                        description.getString("column_type"),
+                                        fields.get(at).digits > MOST_EXACT_DIGITS));
                     }
                 }
             }
@@ -189,20 +211,20 @@ final class ParquetReader extends FormatReader {
     }
 
     /** The file lists a tree of fields, depth first, whose root is the row. */
-    private static List<String> outermostNames(Statement statement, String literal) throws SQLException {
-        List<String> names = new ArrayList<>();
+    private static List<Declared> outermostFields(Statement statement, String literal) throws SQLException {
+        List<Declared> fields = new ArrayList<>();
         try (ResultSet tree =
-                statement.executeQuery("SELECT name, num_children FROM parquet_schema('" + literal + "')")) {
+                statement.executeQuery("SELECT name, precision, num_children FROM parquet_schema('" + literal + "')")) {
             tree.next();
             for (long nested = 0; tree.next(); nested += tree.getLong("num_children")) {
                 if (nested == 0) {
-                    names.add(tree.getString("name"));
+                    fields.add(new Declared(tree.getString("name"), tree.getInt("precision")));
                 } else {
                     nested--;
                 }
             }
         }
-        return names;
+        return fields;
     }
 
     private static Connection connect() throws SQLException {

@@ -41,6 +41,7 @@ public final class SiteStore implements AutoCloseable {
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
+    private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
     private boolean untidy;
     private boolean closed;
 
@@ -70,7 +71,7 @@ public final class SiteStore implements AutoCloseable {
                 store.archive.requireUnused();
                 store.publish(firstVersion);
             } else {
-                store.recover(recorded, spares);
+                store.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
             }
             return store;
         } catch (IOException | RuntimeException e) {
@@ -157,6 +158,27 @@ public final class SiteStore implements AutoCloseable {
         return publish(importer -> importer.fromMemory(datasets));
     }
 
+    /** A leader says that the ledger has this version's announcement. Waits for no disk. */
+    public void recordedByALeader(DataVersion version) {
+        knownToLeaders = Optional.of(version);
+    }
+
+    /**
+     * Whether a dataset was added that a leader may not know of. A job waits only for the sites that are known to hold its
+     * datasets, so it could run without this one.
+     */
+    public boolean hasUnconfirmedDatasets() throws IOException {
+        disks.lock();
+        try {
+            if (knownToLeaders.equals(Optional.of(current().version()))) {
+                archive.confirmDatasets();
+            }
+            return archive.hasUnconfirmedDatasets();
+        } finally {
+            disks.unlock();
+        }
+    }
+
     /**
      * False once a table has been tampered with or has failed a checksum. The store must then be opened anew, which
      * rebuilds the table. Cheap enough to ask before every release.
@@ -211,6 +233,11 @@ public final class SiteStore implements AutoCloseable {
                 requireNoFewChanges(last.get(), next);
             }
             new CatalogLimit(settings.site(), directory).check(last, next);
+            if (last.isPresent()
+                    && !hasUnconfirmedDatasets()
+                    && parts.size() > last.get().parts().size()) {
+                archive.noteUnconfirmedDatasets();
+            }
             commit(next, Duration.ZERO);
             listeners.forEach(Runnable::run);
             return next.version();

@@ -5,19 +5,27 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.source.ImportException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The store's part of the mark disk: the list of versions that jobs may still use, the files they came from, and their
  * rows' fingerprints. The list is the one authority on which version is current; rewriting it is the act of publishing.
  */
 final class VersionArchive {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionArchive.class);
+
     /** @param publications oldest first */
     record Index(List<Publication> publications) {}
 
@@ -29,11 +37,13 @@ final class VersionArchive {
 
     private final Path index;
     private final Path history;
+    private final Path unconfirmed;
     private final Path files;
 
     VersionArchive(Path folder) throws IOException {
         this.index = folder.resolve("publications.json");
         this.history = folder.resolve("history.json");
+        this.unconfirmed = folder.resolve("unconfirmed");
         this.files = Durable.createFolder(folder.toAbsolutePath().normalize().resolve("archive"));
     }
 
@@ -41,6 +51,33 @@ final class VersionArchive {
         return Files.notExists(index)
                 ? List.of()
                 : JsonFile.read(index, Index.class).publications();
+    }
+
+    /**
+     * A version's name is a checksum of its datasets and tables, and the history has a second copy of the current one. So
+     * damage to the list is mended from there, and can be told from a new secret, under which both copies still agree.
+     */
+    List<Publication> verified(List<Publication> recorded, Secret siteSecret) throws IOException {
+        Publication last = recorded.getLast();
+        Map<DatasetName, Publication.Part> latest = new HashMap<>();
+        history().forEach(part -> latest.putIfAbsent(part.dataset(), part));
+        Publication remembered = Publication.of(latest.values(), siteSecret);
+        DataVersion listed = Publication.of(last.parts(), siteSecret).version();
+        if (remembered.version().equals(last.version())
+                && (!listed.equals(last.version()) || sourcesHeld(remembered) > sourcesHeld(last))) {
+            LOG.warn("{} is damaged, and is mended from {}", index, history);
+            List<Publication> mended = new ArrayList<>(recorded);
+            mended.set(mended.size() - 1, remembered);
+            return mended;
+        } else if (listed.equals(last.version()) || listed.equals(remembered.version())) {
+            return recorded;
+        }
+        throw new IOException("%s is damaged, so the site does not know which data it last published. To go on, %s"
+                .formatted(index, howToStartAnew()));
+    }
+
+    private long sourcesHeld(Publication publication) {
+        return publication.parts().stream().filter(part -> holds(part.source())).count();
     }
 
     /** The history is written after the list, so it shows a list that is missing. */
@@ -58,6 +95,18 @@ final class VersionArchive {
 
     void record(List<Publication> publications) throws IOException {
         JsonFile.write(index, new Index(publications));
+    }
+
+    void noteUnconfirmedDatasets() throws IOException {
+        Durable.write(unconfirmed, new byte[0]);
+    }
+
+    boolean hasUnconfirmedDatasets() {
+        return !Files.notExists(unconfirmed);
+    }
+
+    void confirmDatasets() throws IOException {
+        Files.deleteIfExists(unconfirmed);
     }
 
     /** The tables that were published lately, served or not. Only their fingerprints are kept. */

@@ -110,6 +110,23 @@ class SourceFilesTest {
         assertThat(rows.get(4999L)).containsExactly(3.0, 0.25, 1.5, 0.0, 4999.0, 4999 / 7.0);
     }
 
+    /** Written by Arrow, since DuckDB has no such type: 1.00 to 1.99 as DECIMAL(76, 38), and negated as DECIMAL(50, 20). */
+    @Test
+    void aDecimalOfOver38DigitsIsTheNumberThatWasWritten() throws Exception {
+        assertThat(read(Path.of("src/test/resources/parquet/wide-decimals.parquet")))
+                .hasSize(100)
+                .allSatisfy((key, row) -> assertThat(row).containsExactly((100 + key) / 100.0, -(100 + key) / 100.0));
+    }
+
+    /** As pandas writes a time with a zone: noon of the second day, its last nanosecond, and none. */
+    @Test
+    void aTimeInNanosecondsMayHaveAZone() throws Exception {
+        Map<Long, List<Double>> rows = read(Path.of("src/test/resources/parquet/zoned-nanoseconds.parquet"));
+        assertThat(rows.get(0L)).containsExactly(1.5);
+        assertThat(rows.get(1L).getFirst()).isStrictlyBetween(1.999999, 2.0);
+        assertThat(rows.get(2L)).containsExactly(Double.NaN);
+    }
+
     @ParameterizedTest
     @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT 1.0::DOUBLE AS key, 2 a         | column 'key' is DOUBLE

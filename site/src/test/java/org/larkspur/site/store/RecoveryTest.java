@@ -204,6 +204,35 @@ class RecoveryTest {
         assertThat(disks.files(disks.root())).isEqualTo(files);
     }
 
+    /** A dataset's name, and the name of the archive's copy of its file. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\"loans\"", "-loans.csv"})
+    void aFlippedBitInTheListOfVersionsIsMendedFromTheHistory(String text) throws Exception {
+        DataVersion second = publishSecond();
+        damage("publications.json", text);
+        open(Duration.ZERO).close();
+
+        OrphanedFiles.delete(disks.state(), Set.of());
+        try (SiteStore store = open(Duration.ZERO)) {
+            assertThat(store.current().version()).isEqualTo(second);
+            assertThat(store.current().tables()).containsKey(Disks.LOANS);
+        }
+    }
+
+    @Test
+    void aDamagedListThatTheHistoryCannotMendStopsTheSite() throws Exception {
+        damage("publications.json", "\"loans\"");
+        Files.delete(disks.marks().resolve("history.json"));
+        assertThatThrownBy(() -> open(Duration.ZERO)).hasMessageContaining("publications.json is damaged");
+    }
+
+    private void damage(String name, String text) throws IOException {
+        Path file = disks.marks().resolve(name);
+        StringBuilder content = new StringBuilder(Files.readString(file));
+        content.setCharAt(content.lastIndexOf(text) + text.indexOf("loans") + 4, 'r');
+        Files.writeString(file, content);
+    }
+
     /** In the cells, in the footer, and in the footer's length. */
     @ParameterizedTest
     @ValueSource(ints = {7, 880, -6})
@@ -254,11 +283,13 @@ class RecoveryTest {
 
     /** As releases did that kept no copy of the first version. */
     private void leaveLoansInSourceDir() throws IOException {
-        Path list = disks.marks().resolve("publications.json");
-        Files.writeString(
-                list,
-                Files.readString(list)
-                        .replaceFirst("\"[^\"]*loans\\.csv\"", "\"" + source.resolve("loans.csv") + "\""));
+        for (String name : List.of("publications.json", "history.json")) {
+            Path list = disks.marks().resolve(name);
+            Files.writeString(
+                    list,
+                    Files.readString(list)
+                            .replaceFirst("\"[^\"]*loans\\.csv\"", "\"" + source.resolve("loans.csv") + "\""));
+        }
     }
 
     private SiteStore open(Duration grace) throws IOException {

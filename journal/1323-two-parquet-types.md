@@ -1,0 +1,16 @@
+# Two Parquet types that were misread
+
+Found by a tester of the clients and the import.
+
+**How it showed.** In a `DECIMAL(76, 38)` column, which is what BigQuery's `BIGNUMERIC` becomes, 1.14 was read as 1.1400000000000001. A count of the rows up to 1.14 gave 800 for 1,000.
+And a file with pandas' times with a zone was refused as damaged.
+
+**Cause.** DuckDB has no decimal of over 38 digits, and converts one by inexact arithmetic. For zoned nanoseconds it has a type of their own, which lacks two functions that the reader called.
+
+**Fix.** A wide decimal becomes the nearest number of 15 digits, if that is within 5e-16 of what DuckDB gives. Of 200,000 random values of up to 15 digits, 57,348 were off before, by at most 3.3e-16,
+and rounding to 15 digits gave every one back. Zoned nanoseconds are read as plain ones, in UTC.
+
+**Tests.** `SourceFilesTest.aDecimalOfOver38DigitsIsTheNumberThatWasWritten` and the next.
+
+**Cost.** A wide decimal with more than 15 significant digits is still only within 1e-15 of its value. A site that imported such a column earlier keeps its table. But it cannot
+rebuild that version after losing its state disk, and stops by name, so it should publish the file again.
