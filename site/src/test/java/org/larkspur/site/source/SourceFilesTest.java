@@ -121,7 +121,7 @@ class SourceFilesTest {
     /** As pandas writes a time with a zone: noon of the second day, its last nanosecond, and none. */
     @Test
     void aTimeInNanosecondsMayHaveAZone() throws Exception {
-        Map<Long, List<Double>> rows = read(Path.of("src/test/resources/parquet/zoned-nanoseconds.parquet"));
+        Map<Long, List<Double>> rows = read(Path.of("src/test/resources/parquet/zoned-nanoseconds.parquet"), DUE);
         assertThat(rows.get(0L)).containsExactly(1.5);
         assertThat(rows.get(1L).getFirst()).isStrictlyBetween(1.999999, 2.0);
         assertThat(rows.get(2L)).containsExactly(Double.NaN);
