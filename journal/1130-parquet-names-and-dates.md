@@ -13,6 +13,6 @@ edges would otherwise meet the rule against numbers such as 20200101.
 **Tests.** `SourceFilesTest`, from `parquetNamesThatDifferOnlyInCaseAreKept` to `aTimeInNanosecondsIsTheSameInBothFormats`, and
 `test_dates_that_stand_for_never_have_bins_of_their_own` in `test_odd_calls.py`.
 
-**Cost.** Tables that an earlier release made of such files are served as they are. If one is lost, the rebuilt table has another digest, so the site
-stops ([0507](0507-a-rebuild-gives-what-was-published.md)). To avoid that, publish those files again after the upgrade. A schema that lists `A_1` must
+**Cost.** Tables that an earlier release made of such files are served as they are. They are [rebuilt as they were](1326-a-rebuild-by-the-earlier-rules.md) too.
+To mend them, publish those files again after the upgrade. A schema that lists `A_1` must
 be corrected.

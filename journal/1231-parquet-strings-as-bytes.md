@@ -12,5 +12,5 @@ a schema that an earlier release drafted means what it did.
 
 **Test.** `stringsThatAreStoredAsBytesMatchTheirLevelsAndThoseOfEarlierDrafts` in `SourceFilesTest`.
 
-**Cost.** A table in which such rows became `(other)` is served as it is, and its rebuild has another digest. Publish that file again, as in
+**Cost.** A table in which such rows became `(other)` is served as it is, and [rebuilt so](1326-a-rebuild-by-the-earlier-rules.md). Publish that file again, as in
 [1130](1130-parquet-names-and-dates.md).

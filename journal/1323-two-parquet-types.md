@@ -12,5 +12,5 @@ and rounding to 15 digits gave every one back. Zoned nanoseconds are read as pla
 
 **Tests.** `SourceFilesTest.aDecimalOfOver38DigitsIsTheNumberThatWasWritten` and the next.
 
-**Cost.** A wide decimal with more than 15 significant digits is still only within 1e-15 of its value. A site that imported such a column earlier keeps its table. But it cannot
-rebuild that version after losing its state disk, and stops by name, so it should publish the file again.
+**Cost.** A wide decimal with more than 15 significant digits is still only within 1e-15 of its value. A site that imported such a column earlier keeps its table, and
+[can rebuild it](1326-a-rebuild-by-the-earlier-rules.md), until it publishes the file again.

@@ -509,3 +509,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1322](1322-the-anchor-of-an-unlisted-site.md) | A site lost its anchor while it was not listed |
 | [1323](1323-two-parquet-types.md) | Two Parquet types that were misread |
 | [1324](1324-three-faults-of-the-estimators.md) | Three faults of the estimators |
+| [1325](1325-a-store-made-without-the-log.md) | A replaced site went back to its first data |
+| [1326](1326-a-rebuild-by-the-earlier-rules.md) | A rebuild by the earlier release's rules |
+| [1327](1327-levels-that-were-lost-in-silence.md) | Levels that were lost in silence |

@@ -43,6 +43,10 @@ def coded_columns(rows: Any, columns: Sequence[Column], short_names: Mapping[str
     """
     if isinstance(rows, str):
         raise TypeError("a value for each row cannot leave the sites: give an array or a frame of your own")
+    if not hasattr(rows, "keys") and (names := getattr(rows, "column_names", None) or getattr(rows, "columns", None)):
+        rows = {name: rows[name] for name in names}  # the frames of Arrow and Polars
+    elif getattr(getattr(rows, "dtype", None), "names", None):
+        rows = {name: rows[name] for name in rows.dtype.names}
     if not hasattr(rows, "keys"):
         array = rows if isinstance(rows, np.ndarray) else np.asarray(rows, dtype=object)
         if array.ndim != 2 or array.shape[1] != len(columns):
@@ -62,7 +66,7 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
             if np.ma.isMaskedArray(cells):
                 return np.atleast_1d(np.array(cells.tolist(), dtype=object))
             # NumPy would turn a list of text and NaN into text alone.
-            has_text = isinstance(cells, list | tuple) and any(isinstance(cell, str) for cell in cells)
+            has_text = isinstance(cells, list | tuple) and any(isinstance(cell, str | bytes) for cell in cells)
             return np.atleast_1d(np.asarray(cells, dtype=object if has_text else None))
     raise ValueError(f"the rows lack the column '{name}', which the model needs")
 
@@ -83,7 +87,20 @@ def _stripped(text: str) -> str:
     return text.strip(BLANKS)
 
 
+def _decoded(cell: bytes, column: Column) -> str:
+    """Bytes are UTF-8. A site escapes those that are not, and an earlier release's schema may name others that way."""
+    escaped = "".join(chr(byte) if 32 <= byte < 127 and byte not in b"\\'\"" else f"\\x{byte:02X}" for byte in cell)
+    try:
+        text = cell.decode()
+    except UnicodeDecodeError:
+        return escaped
+    levels = set(map(_stripped, column.levels))
+    return escaped if _stripped(escaped) in levels and _stripped(text) not in levels else text
+
+
 def _code(column: Column, cell: Any) -> float:
+    if isinstance(cell, bytes):
+        cell = _decoded(cell, column)
     text = _stripped(str(cell))
     if not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>"):
         return np.nan

@@ -250,6 +250,24 @@ def test_a_no_break_space_tells_levels_apart_at_home_as_at_the_sites(client):
     assert_allclose(model.predict(LOANS), LOANS.x.groupby(LOANS.tenure).transform("mean"), atol=1e-9)
 
 
+def test_ones_own_rows_may_hold_bytes_or_be_any_frame_with_names(client):
+    class Table:
+        """As Arrow's, which has no `keys`, and can be taken for an array."""
+
+        column_names = ["home", "z", "x"]
+
+        def __getitem__(self, name):
+            return LOANS[name]
+
+        def __array__(self, *_, **__):
+            return LOANS[self.column_names].to_numpy()
+
+    model = Ridge(client=client).fit("loans", "claims", ["x", "z", "home"])
+    records = LOANS[Table.column_names].to_records(index=False)
+    for rows in (LOANS.assign(home=LOANS.home.str.encode("utf-8")), Table(), records):
+        assert_array_equal(model.predict(rows), model.predict(LOANS))
+
+
 def test_a_number_that_two_levels_would_give_is_refused_though_it_is_spelled_as_one(client):
     model = Ridge(client=client).fit("loans", "x", ["grade"])
     with pytest.raises(ValueError, match="could be 1.1 or 1.10"):

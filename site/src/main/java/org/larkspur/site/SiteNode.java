@@ -25,6 +25,7 @@ import org.larkspur.site.boundary.LogArchiver;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.gateway.ProvisionalStore;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.policy.PolicyFile;
@@ -77,6 +78,15 @@ public record SiteNode(
             log.close();
             throw new IOException(
                     "%s has served before, but its mark_dir is lost. Set source_dir to the data that it last published and its schemas, and confirm that by making the folder %s"
+                            .formatted(config.name(), settings.archiveFolder()));
+        }
+        ProvisionalStore provisional = new ProvisionalStore(config.markDir());
+        if (Files.notExists(settings.archiveFolder())) {
+            provisional.begin();
+        } else if (!provisional.belongsWith(log)) {
+            log.close();
+            throw new IOException(
+                    "%s has served before, but its mark_dir was lost, and was begun anew without its log. Set source_dir to the data that it last published and its schemas, and confirm that by moving %s away and making an empty folder in its place"
                             .formatted(config.name(), settings.archiveFolder()));
         }
         SiteStore store = SiteStore.open(settings, config.sourceDir());

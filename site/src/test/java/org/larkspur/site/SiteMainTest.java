@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.ImportException;
@@ -112,6 +115,18 @@ class SiteMainTest {
 
         assertThatThrownBy(() -> SiteAdmin.publish(config, next))
                 .hasMessageContaining("no leading coordinator has confirmed its new datasets");
+    }
+
+    @Test
+    void doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack() throws Exception {
+        Process site = start();
+        SiteAdmin.publish(config, loans("next", 2));
+        site.destroy();
+        site.waitFor();
+        new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
+                .write(Optional.of(new LogHead(7, "0".repeat(64))), "a fire");
+
+        assertThat(output(start())).contains("was begun anew without its log");
     }
 
     @Test

@@ -17,13 +17,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
+import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
+import org.larkspur.site.gateway.ProvisionalStore;
 
 /** A site that has lost both copies of its boundary log, while the coordinators restart around it. */
 @Timeout(120)
@@ -94,6 +98,37 @@ class RollbackTest {
 
         assertServesNothing(FIRST);
         assertThat(forAuditors).isEqualTo(Map.of(site.id, anchor));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoreThatWasMadeWithoutTheLogDoesNotBelongWithIt(boolean meetsALeader) throws Exception {
+        ProvisionalStore store = new ProvisionalStore(site.root.resolve("marks"));
+        store.begin();
+        connectWithoutALeaderUntilTheLogHasOutgrownTheAnchor();
+        assertThat(store.belongsWith(site.log)).isTrue();
+        if (meetsALeader) {
+            world.hub().lead(2);
+            world.advance(5);
+        }
+        world.kill(site);
+        moveCopies("", "-fork");
+        moveCopies("-backup", "");
+
+        try (BoundaryLog restored = BoundaryLog.open(site.id, site.logFolder(), site.root.resolve("log-copy"))) {
+            assertThat(store.belongsWith(restored)).isFalse();
+        }
+    }
+
+    @Test
+    void aStoreWhoseLogALeaderAcceptedOutlastsThatLog() throws Exception {
+        ProvisionalStore store = new ProvisionalStore(world.lender2.root.resolve("marks"));
+        store.begin();
+        world.restart(world.lender2);
+        world.advance(10);
+        world.restart(site);
+
+        assertThat(store.belongsWith(site.log)).isTrue();
     }
 
     @Test

@@ -58,7 +58,8 @@ public final class Gateway implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.peers = new UnreachedPeers(clock);
-        this.status = new SiteStatus(store, log, evaluator, new MissingLine(markFolder));
+        this.status =
+                new SiteStatus(store, log, evaluator, new MissingLine(markFolder), new ProvisionalStore(markFolder));
         this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), store, policy, evaluator, clock);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
     }

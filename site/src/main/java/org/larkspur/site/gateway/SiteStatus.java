@@ -26,14 +26,17 @@ final class SiteStatus {
     private final BoundaryLog log;
     private final Evaluator evaluator;
     private final MissingLine missing;
+    private final ProvisionalStore provisional;
 
     private volatile boolean rolledBack;
 
-    SiteStatus(SiteStore store, BoundaryLog log, Evaluator evaluator, MissingLine missing) throws IOException {
+    SiteStatus(SiteStore store, BoundaryLog log, Evaluator evaluator, MissingLine missing, ProvisionalStore provisional)
+            throws IOException {
         this.store = store;
         this.log = log;
         this.evaluator = evaluator;
         this.missing = missing;
+        this.provisional = provisional;
         missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
     }
 
@@ -41,7 +44,14 @@ final class SiteStatus {
         return store.current();
     }
 
+    /** Nothing is logged for a coordinator before this. */
+    void beforeAnswering() {
+        provisional.tieTo(log.head());
+    }
+
+    /** A leader sends its anchor before it says this. */
     void recordedByALeader(DataVersion version) {
+        provisional.confirm();
         store.recordedByALeader(version);
     }
 
@@ -92,6 +102,7 @@ final class SiteStatus {
         boolean first = !rolledBack;
         rolledBack = true;
         try {
+            provisional.refute();
             Optional<LogHead> noted = missing.read();
             if (first || noted.filter(line -> line.seq() >= anchor.seq()).isEmpty()) {
                 missing.note(anchor);

@@ -19,10 +19,12 @@ final class Decoders {
 
     private static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern WHOLE = Pattern.compile("-?\\d+");
+
     private Decoders() {}
 
     /** @param rare the values that count as {@link SchemaFile#OTHER} */
-    static FormatReader.Decoder of(Column column, Set<String> rare) {
+    static FormatReader.Decoder of(Column column, Set<String> rare, ImportRules rules) {
         return switch (column.kind()) {
             case NUMBER -> text -> checked(number(text), text, "a number");
             case BOOLEAN -> text -> checked(zeroOrOne(number(text)), text, "true or false");
@@ -33,6 +35,14 @@ final class Decoders {
                     codes.put(column.levels().get(code - 1).strip(), (double) code);
                 }
                 double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
+                if (rules == ImportRules.CURRENT) {
+                    // pandas stores whole numbers as floats once one of them is missing.
+                    Map.copyOf(codes).forEach((level, code) -> {
+                        if (WHOLE.matcher(level).matches()) {
+                            codes.putIfAbsent(level + ".0", code);
+                        }
+                    });
+                }
                 rare.forEach(value -> codes.putIfAbsent(value.strip(), other));
                 double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
                 yield text -> {

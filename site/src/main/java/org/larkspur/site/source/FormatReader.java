@@ -20,7 +20,7 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
 
     /**
      * @param kind cells that the file stores as this kind need no decoding
-     * @param listed the values that the schema names, as levels or as rare
+     * @param listed the values that the schema names, as levels or as rare, and that are not the escaped spelling of a level
      */
     record Field(String name, Column.Kind kind, Set<String> listed, Decoder decoder) {}
 
@@ -29,11 +29,12 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader {
         double decode(String text) throws ImportException;
     }
 
-    static FormatReader open(Path file) throws IOException {
+    static FormatReader open(Path file, ImportRules rules) throws IOException {
         if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
             throw new ImportException("it is not a file that the site can read");
         }
-        FormatReader reader = file.toString().endsWith(SourceFiles.CSV) ? new CsvReader(file) : new ParquetReader(file);
+        FormatReader reader =
+                file.toString().endsWith(SourceFiles.CSV) ? new CsvReader(file) : new ParquetReader(file, rules);
         if (!reader.hasKeys() && isRow(reader.columns())) {
             throw new ImportException(
                     "it has a number or a date in place of a column's name, so its header may be a borrower's row. Give every column a name");

@@ -1,6 +1,7 @@
 package org.larkspur.site.source;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -9,9 +10,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBChunkedResult;
@@ -29,6 +32,8 @@ final class ParquetReader extends FormatReader {
     private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__");
     /** As DuckDB spells bytes: in printable ASCII, and never with a quote. */
     private static final Pattern ESCAPED = Pattern.compile("(?=.*\\\\x)[ -&(-~]+");
+
+    private static final Pattern ESCAPE = Pattern.compile("\\\\x(\\p{XDigit}{2})");
     /** Rows are turned from columns in tiles that stay in the processor's cache. */
     private static final int TILE_ROWS = 128;
 
@@ -40,11 +45,13 @@ final class ParquetReader extends FormatReader {
     /** @param digits 0 unless it is a decimal */
     private record Declared(String name, int digits) {}
 
+    private final ImportRules rules;
     private final String table;
     private final List<String> header = new ArrayList<>();
     private final Map<String, Stored> stored = new HashMap<>();
 
-    ParquetReader(Path file) throws ImportException {
+    ParquetReader(Path file, ImportRules rules) throws ImportException {
+        this.rules = rules;
         String literal =
                 file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]").replace("'", "''");
         this.table = "read_parquet('" + literal + "', hive_partitioning = false)";
@@ -77,11 +84,27 @@ final class ParquetReader extends FormatReader {
 
     private String select(Field field) {
         Stored column = stored.get(field.name());
-        if (needsDecoding(field)) {
+        if (rules == ImportRules.EARLIER) {
+            return selectAsEarlier(field, column);
+        } else if (needsDecoding(field)) {
             return "coalesce(" + text(column, field) + ", '')";
         }
         String number = field.kind() == Column.Kind.DATE ? days(column) : number(column);
         return "coalesce(" + number + ", 'NaN'::DOUBLE)";
+    }
+
+    private String selectAsEarlier(Field field, Stored column) {
+        String number = field.kind() == Column.Kind.DATE ? "epoch_us(@)::DOUBLE / 86400e6" : "@::DOUBLE";
+        String cell = needsDecoding(field) ? "coalesce(@::VARCHAR, '')" : "coalesce(" + number + ", 'NaN'::DOUBLE)";
+        return cell.replace("@", column.reference);
+    }
+
+    /** The text whose bytes DuckDB would spell like this. */
+    static String unescaped(String spelling) {
+        String bytes = ESCAPE.matcher(spelling)
+                .replaceAll(escape ->
+                        Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
+        return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
     }
 
     /**
@@ -98,7 +121,7 @@ final class ParquetReader extends FormatReader {
 
     /**
      * Hive and Impala store strings as plain bytes. Bytes that are not UTF-8 are escaped, as in \xFC. Earlier releases
-     * escaped all beyond ASCII, and a schema that they drafted keeps its meaning.
+     * escaped all beyond ASCII, and a schema that they drafted keeps its meaning, unless it has the decoded text as a level too.
      */
     private static String text(Stored column, Field field) {
         String escaped = column.reference + "::VARCHAR";
@@ -193,7 +216,8 @@ final class ParquetReader extends FormatReader {
             List<Declared> fields = outermostFields(statement, literal);
             try (ResultSet description = statement.executeQuery("DESCRIBE SELECT * FROM " + table)) {
                 for (int at = 0; description.next(); at++) {
-                    String name = fields.get(at).name;
+                    String name =
+                            rules == ImportRules.EARLIER ? description.getString("column_name") : fields.get(at).name;
                     if (!PANDAS_INDEX.matcher(name).matches()) {
                         header.add(name);
                         stored.put(

@@ -52,7 +52,7 @@ public final class SchemaDraft {
     private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip) throws IOException {
         for (Path file : files) {
             try {
-                readers.put(file, FormatReader.open(file));
+                readers.put(file, FormatReader.open(file, ImportRules.CURRENT));
                 tallyText(file, skip);
             } catch (ImportException e) {
                 throw e.in(file);

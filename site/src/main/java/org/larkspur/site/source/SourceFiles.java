@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
@@ -51,11 +52,16 @@ public final class SourceFiles {
     }
 
     public static RowSource open(Path file, SchemaFile agreed) throws IOException {
-        FormatReader reader = FormatReader.open(file);
-        return new Decoded(reader, agreed, agreed.fit(reader.columns()));
+        return open(file, agreed, ImportRules.CURRENT);
     }
 
-    private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
+    public static RowSource open(Path file, SchemaFile agreed, ImportRules rules) throws IOException {
+        FormatReader reader = FormatReader.open(file, rules);
+        return new Decoded(reader, agreed, agreed.fit(reader.columns()), rules);
+    }
+
+    private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema, ImportRules rules)
+            implements RowSource {
         @Override
         public List<String> columns() {
             return schema.names();
@@ -75,7 +81,9 @@ public final class SourceFiles {
             Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
             Set<String> listed = new HashSet<>(rare);
             listed.addAll(column.levels());
-            return new FormatReader.Field(column.name(), column.kind(), listed, Decoders.of(column, rare));
+            Set<String> levels = column.levels().stream().map(String::strip).collect(Collectors.toSet());
+            listed.removeIf(value -> levels.contains(ParquetReader.unescaped(value.strip())));
+            return new FormatReader.Field(column.name(), column.kind(), listed, Decoders.of(column, rare, rules));
         }
     }
 

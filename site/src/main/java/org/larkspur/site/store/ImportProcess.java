@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.ImportRules;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
@@ -29,7 +30,7 @@ public final class ImportProcess {
     record Task(Path source, Path schema, Path shownAs, TableDraft draft) {}
 
     /** @return each task's table, in order */
-    static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
+    static List<TableId> run(List<Task> tasks, ImportRules rules, Path scratch, Secret keySecret) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms64m",
@@ -45,7 +46,8 @@ public final class ImportProcess {
                 "-cp",
                 System.getProperty("java.class.path"),
                 ImportProcess.class.getName(),
-                keySecret.file().toString()));
+                keySecret.file().toString(),
+                rules.name()));
         for (Task task : tasks) {
             command.addAll(List.of(
                     task.source().toString(),
@@ -79,15 +81,17 @@ public final class ImportProcess {
         throw new IOException(task.shownAs() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
+    /** Takes the key secret's file and the rules, and then a source, a schema and a draft for each table. */
     public static void main(String[] arguments) {
         Thread.ofPlatform().daemon().start(ImportProcess::dieWithTheSite);
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
-            for (int i = 1; i < arguments.length; i += 3) {
+            for (int i = 2; i < arguments.length; i += 3) {
                 RowSource source = SourceFiles.open(
-                        Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
+                        Path.of(arguments[i]),
+                        SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE),
+                        ImportRules.valueOf(arguments[1]));
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN + table.hex());
             }

@@ -11,6 +11,7 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.ImportRules;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
@@ -103,13 +104,25 @@ final class TableImporter {
     }
 
     private void reimport(List<Part> parts) throws IOException {
+        try {
+            reimport(parts, ImportRules.CURRENT);
+        } catch (ImportException failure) {
+            try {
+                reimport(parts, ImportRules.EARLIER);
+            } catch (ImportException _) {
+                throw failure;
+            }
+        }
+    }
+
+    private void reimport(List<Part> parts, ImportRules rules) throws IOException {
         if (parts.stream().anyMatch(part -> part.source().isEmpty())) {
             throw new ImportException("it is lost, and has no file to be rebuilt from");
         }
         List<Origin> origins = parts.stream()
                 .map(part -> new Origin(part.dataset(), part.source(), archive.locate(part.source())))
                 .toList();
-        List<TableId> tables = draft(origins);
+        List<TableId> tables = draft(origins, rules);
         for (int i = 0; i < parts.size(); i++) {
             if (!tables.get(i).equals(parts.get(i).table())) {
                 throw new ImportException("it no longer gives the rows that were published")
@@ -176,7 +189,7 @@ final class TableImporter {
     }
 
     private List<Part> read(List<Origin> origins) throws IOException {
-        List<TableId> tables = draft(origins);
+        List<TableId> tables = draft(origins, ImportRules.CURRENT);
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
@@ -185,7 +198,7 @@ final class TableImporter {
         return parts;
     }
 
-    private List<TableId> draft(List<Origin> origins) throws IOException {
+    private List<TableId> draft(List<Origin> origins, ImportRules rules) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
@@ -194,7 +207,7 @@ final class TableImporter {
                     origin.shownAs(),
                     draftOf(origin.dataset())));
         }
-        return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
+        return ImportProcess.run(tasks, rules, directory.draftFolder(), keySecret);
     }
 
     private Part install(TableDraft draft, Part part) throws IOException {

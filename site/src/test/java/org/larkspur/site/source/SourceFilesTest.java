@@ -118,6 +118,27 @@ class SourceFilesTest {
                 .allSatisfy((key, row) -> assertThat(row).containsExactly((100 + key) / 100.0, -(100 + key) / 100.0));
     }
 
+    @Test
+    void aWholeCodeThatIsStoredAsAFloatHasItsLevel() throws Exception {
+        SchemaFile zips = levels("zip", Set.of("*"), "10001", "10002");
+        Map<Long, List<Double>> expected = Map.of(1L, List.of(2.0), 2L, List.of(3.0));
+        assertThat(read(parquet("FROM (VALUES (1, 10002::DOUBLE), (2, 7::DOUBLE)) t(key, zip)", "snappy"), zips))
+                .isEqualTo(expected);
+        assertThat(read(csv("key,zip\n1,10002.0\n2,7.0"), zips)).isEqualTo(expected);
+    }
+
+    @Test
+    void aLevelWinsOverItsEscapedSpellingAmongTheRareValues() throws Exception {
+        Path file = parquet("SELECT 1 AS key, encode('Zürich') AS town", "snappy");
+        assertThat(read(file, levels("town", Set.of("Z\\xC3\\xBCrich"), "Bern", "Zürich")))
+                .isEqualTo(Map.of(1L, List.of(2.0)));
+    }
+
+    private static SchemaFile levels(String name, Set<String> rare, String first, String second) {
+        Column column = new Column(name, Column.Kind.TEXT, List.of(first, second, SchemaFile.OTHER));
+        return new SchemaFile(List.of(column), List.of(), Map.of(name, rare), List.of());
+    }
+
     /** As pandas writes a time with a zone: noon of the second day, its last nanosecond, and none. */
     @Test
     void aTimeInNanosecondsMayHaveAZone() throws Exception {

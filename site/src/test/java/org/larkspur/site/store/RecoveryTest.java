@@ -204,6 +204,30 @@ class RecoveryTest {
         assertThat(disks.files(disks.root())).isEqualTo(files);
     }
 
+    /** That release took 7.0 for no level, as it misread endless dates, nanoseconds, bytes and wide decimals. */
+    @Test
+    void aTableThatAnEarlierReleaseMisreadIsRebuiltAsItWasPublished() throws Exception {
+        Path folder = Files.createDirectory(disks.root().resolve("codes"));
+        Files.writeString(folder.resolve("codes.schema.json"), """
+                {"columns": [{"name": "zip", "kind": "text", "levels": ["7", "(other)"]}]}""");
+        Files.writeString(folder.resolve("codes.rare.json"), "{\"zip\": [\"*\"]}");
+        Files.writeString(folder.resolve("codes.csv"), "zip\n" + "unlisted\n".repeat(100));
+        DataVersion published;
+        try (SiteStore store = open(Duration.ZERO)) {
+            published = store.publish(folder);
+        }
+        for (Path copy : disks.files(disks.marks())) {
+            if (copy.toString().endsWith("codes.csv")) {
+                Files.writeString(copy, Files.readString(copy).replace("unlisted", "7.0"));
+            }
+        }
+
+        OrphanedFiles.delete(disks.state(), Set.of());
+        try (SiteStore store = open(Duration.ZERO)) {
+            assertThat(store.current().version()).isEqualTo(published);
+        }
+    }
+
     /** A dataset's name, and the name of the archive's copy of its file. */
     @ParameterizedTest
     @ValueSource(strings = {"\"loans\"", "-loans.csv"})

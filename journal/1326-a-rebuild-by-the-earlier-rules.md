@@ -1,0 +1,14 @@
+# A rebuild by the earlier release's rules
+
+Found by a tester of the operator's tools.
+
+**How it showed.** `0783a52b` imported a Parquet file with nanoseconds, or with an endless date. After the upgrade the site lost its state disk, and never started again,
+though it had the very files that were published.
+
+**Cause.** Each fix to the import changes what some file gives, and a rebuild must give the recorded digest.
+
+**Fix.** Where the present rules do not give that digest, the rebuild tries the previous release's (`ImportRules.EARLIER`). No publication uses them.
+
+**Test.** `RecoveryTest.aTableThatAnEarlierReleaseMisreadIsRebuiltAsItWasPublished`.
+
+**Cost.** Such a table, or a copy that really is damaged, is read twice.
