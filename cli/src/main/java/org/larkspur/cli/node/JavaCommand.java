@@ -78,20 +78,11 @@ public final class JavaCommand {
         return flags;
     }
 
-    /** A long pause would cost a coordinator its leadership, so it keeps the concurrent collector. */
     public static List<String> coordinator(Path file) throws IOException {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         List<String> flags = nodeFlags();
-        long heap = Math.clamp(memory / 4 / MIB, 1024, 16_384);
-        flags.addAll(List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx" + heap + "m"));
-        // What a job computes in a round lives for a second or so. It should die young, or at least not make the heap
-        // grow.
-        flags.add("-XX:MaxNewSize=" + Math.max(384, heap / 8) + "m");
-        flags.addAll(List.of("-XX:GCTimeRatio=3", "-XX:InitiatingHeapOccupancyPercent=25", "-XX:-G1UseAdaptiveIHOP"));
-        // A deposed leader allocates next to nothing, and would otherwise never collect what its jobs left.
-        flags.add("-XX:G1PeriodicGCInterval=10000");
-        flags.addAll(operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS"));
+        flags.addAll(CoordinatorHeap.flags(memory, operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS")));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
     }
 
