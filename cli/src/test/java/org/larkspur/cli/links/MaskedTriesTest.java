@@ -102,6 +102,19 @@ class MaskedTriesTest {
         assertThat(resumed).as("140 s into the outage").isDone();
     }
 
+    /** These tries fail at once. The clock stops half a pause after the deadline, so a job that paused would never end. */
+    @Test
+    void noPauseFollowsTheDecidingTry() throws Exception {
+        linkIsDown = true;
+        Future<List<Answer>> product = askForTheProduct(world.hub());
+        world.until(() -> !lender.builds.isEmpty());
+        pass(120);
+        tick();
+        tick();
+
+        world.until(product::isDone);
+    }
+
     @Test
     void aNewLeaderDoesNotGiveAPairUpEarly() throws Exception {
         linkIsDown = true;
