@@ -17,14 +17,14 @@ The 5.8 s itself was not reproduced, and that run kept no log of its collections
 coordinators of another cluster stood still for 1 to 2 s with no collection at all, so the host was slow just then.
 
 **Fix.** A coordinator uses Shenandoah, which marks and copies while the other threads run (`CoordinatorHeap`). A slow page then holds up only the thread that touches it.
-A collection starts when about 768 MiB have been allocated, or a quarter of a small heap, and after ten idle seconds. So the heap is no larger than it was.
+A collection starts when about 768 MiB have been allocated, or a quarter of a small heap, and after ten idle seconds. So the heap is about as large as it was.
 
 Pauses under the fault suite's small burst, on four cores that other work also used, with a heap of 4 GB and as many threads as for 32 cores. Each is one run.
 
 | Collector | Load | Longest work in a pause | Longest, with the wait for threads to stop | The leader's heap |
 |---|---|---|---|---|
 | G1 | `coordinator-disks`, its first four minutes | 187 ms | 231 ms | 1.9 GB |
-| Shenandoah | `coordinator-disks`, for nine minutes of a run that passed | 19 ms | 316 ms | |
+| Shenandoah | `coordinator-disks`, a whole run, which passed | 19 ms | 316 ms | 2.3 GB, with up to 195 jobs open |
 | G1 | `site-paused`, with slow pages | 632 ms | 640 ms | 2.0 GB |
 | Shenandoah | the same | 9 ms | 89 ms | 1.7 GB |
 
