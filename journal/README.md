@@ -504,6 +504,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1251](1251-the-sign-of-a-zero-in-the-rows.md) | The sign of a zero in the rows (R7) |
 | [1252](1252-what-rests-on-a-whole-sum.md) | The spread about a whole sum, and a whole cell of a table (R7) |
 | [1253](1253-a-missing-cell-ended-a-proof.md) | A missing cell ended a proof (R7) |
+| [1270](1270-a-leader-paused-by-its-collector.md) | A leader paused by its collector |
+| [1271](1271-a-second-reading-of-changed-tests.md) | A second reading of the tests changed in 1051 and 1242 |
 | [1320](1320-a-new-dataset-that-no-leader-knew.md) | A new dataset of which no leader knew |
 | [1321](1321-a-damaged-list-of-versions.md) | A flipped bit in a site's list of versions |
 | [1322](1322-the-anchor-of-an-unlisted-site.md) | A site lost its anchor while it was not listed |
