@@ -102,7 +102,8 @@ final class ReadAhead {
                     return room;
                 }
             }
-            ImportRules oldest = readings.isEmpty() ? null : readings.firstEntry().getValue();
+            ImportRules oldest =
+                    readings.isEmpty() ? null : readings.firstEntry().getValue();
             if (held + bytes <= limit) {
                 held += bytes;
                 return new Room(new BlockBuffer(), bytes);
