@@ -16,7 +16,7 @@ public final class PolicyFile {
     private static final Logger LOG = LoggerFactory.getLogger(PolicyFile.class);
 
     private final Path file;
-    private volatile ImportRules last;
+    private volatile Reading last;
 
     private record Reading(Optional<FileStamp> stamp, SitePolicy policy, Approvals approvals) {}
 
@@ -27,7 +27,7 @@ public final class PolicyFile {
     }
 
     public SitePolicy current() {
-        ImportRules rules = last;
+        Reading reading = last;
         return reading.stamp().equals(FileStamp.of(file)) ? reading.policy() : reread();
     }
 
@@ -42,7 +42,7 @@ public final class PolicyFile {
         }
     }
 
-    private ImportRules read(Optional<FileStamp> stamp) throws IOException {
+    private Reading read(Optional<FileStamp> stamp) throws IOException {
         SitePolicy policy = JsonFile.read(file, SitePolicy.class);
         return new Reading(stamp, policy, policy.approvalsBeside(file));
     }

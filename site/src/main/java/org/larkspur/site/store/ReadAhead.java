@@ -66,7 +66,7 @@ final class ReadAhead {
 
     /** @return whether the block had been read ahead, and is now in that buffer */
     boolean take(DirectReader table, int index, BlockBuffer into) {
-        ImportRules early;
+        Reading early;
         synchronized (this) {
             early = readings.remove(new Block(table, index));
         }
@@ -84,7 +84,7 @@ final class ReadAhead {
     synchronized void forget(DirectReader table) {
         for (Block block : readings.keySet().stream().toList()) {
             if (block.table() == table) {
-                ImportRules rules = readings.remove(block);
+                Reading reading = readings.remove(block);
                 var _ = reading.whole().thenRun(() -> free(reading.room()));
             }
         }
@@ -102,8 +102,7 @@ final class ReadAhead {
                     return room;
                 }
             }
-            ImportRules oldest =
-                    readings.isEmpty() ? null : readings.firstEntry().getValue();
+            Reading oldest = readings.isEmpty() ? null : readings.firstEntry().getValue();
             if (held + bytes <= limit) {
                 held += bytes;
                 return new Room(new BlockBuffer(), bytes);
