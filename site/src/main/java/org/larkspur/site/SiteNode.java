@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
@@ -73,23 +74,15 @@ public record SiteNode(
             throw log.lostSegments().get();
         }
         StoreSettings settings = storeSettings(config, policy);
-        // Without its list of versions the site would go back to its first data, and nobody would be told.
-        if (log.head().seq() > 0 && Files.notExists(settings.archiveFolder())) {
+        Path confirmation = settings.archiveFolder().resolve("confirmed");
+        try {
+            requireKnownData(config, settings.archiveFolder(), confirmation, log);
+        } catch (IOException e) {
             log.close();
-            throw new IOException(
-                    "%s has served before, but its mark_dir is lost. Set source_dir to the data that it last published and its schemas, and confirm that by making the folder %s"
-                            .formatted(config.name(), settings.archiveFolder()));
-        }
-        ProvisionalStore provisional = new ProvisionalStore(config.markDir());
-        if (Files.notExists(settings.archiveFolder())) {
-            provisional.begin();
-        } else if (!provisional.belongsWith(log)) {
-            log.close();
-            throw new IOException(
-                    "%s has served before, but its mark_dir was lost, and was begun anew without its log. Set source_dir to the data that it last published and its schemas, and confirm that by moving %s away and making an empty folder in its place"
-                            .formatted(config.name(), settings.archiveFolder()));
+            throw e;
         }
         SiteStore store = SiteStore.open(settings, config.sourceDir());
+        Files.deleteIfExists(confirmation);
         Evaluator evaluator =
                 new Evaluator(config.affordableScanThreads(), rowMemory(config), own -> workers.join(store, own));
         Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
@@ -114,6 +107,37 @@ public record SiteNode(
         archiver.start(Scheduler.system());
         Scheduler.Repetition segmentChecks = Scheduler.system().every(SEGMENT_CHECK_PERIOD, () -> log.check(segments));
         return new SiteNode(store, evaluator, log, archiver, segmentChecks, gateway, protocol);
+    }
+
+    /**
+     * Without its list of versions a site would go back to its first data, and nobody would be told. The operator allows
+     * that with an empty folder, which no loss of files leaves behind, since a store has a folder within it.
+     *
+     * @param confirmation stands for the empty folder until the import has succeeded
+     */
+    private static void requireKnownData(SiteConfig config, Path folder, Path confirmation, BoundaryLog log)
+            throws IOException {
+        ProvisionalStore provisional = new ProvisionalStore(config.markDir());
+        if (isEmptyFolder(folder)) {
+            Files.createFile(confirmation);
+        }
+        boolean known = SiteStore.hasPublished(folder) || Files.exists(confirmation);
+        if (!known && log.head().seq() == 0) {
+            provisional.begin();
+        } else if (!known || !provisional.belongsWith(log)) {
+            throw new IOException(
+                    "%s has served before, but its mark_dir is lost%s. Set source_dir to the data that it last published and its schemas, and confirm that by making the folder %s, empty, in place of any that is there"
+                            .formatted(config.name(), known ? ", and was begun anew without its log" : "", folder));
+        }
+    }
+
+    private static boolean isEmptyFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.findAny().isEmpty();
+        }
     }
 
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */

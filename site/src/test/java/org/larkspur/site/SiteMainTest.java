@@ -130,6 +130,24 @@ class SiteMainTest {
     }
 
     @Test
+    void doesNotTakeFoldersThatLostTheirFilesForItsOperatorsConfirmation() throws Exception {
+        new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
+                .write(Optional.of(new LogHead(7, "0".repeat(64))), "a fire");
+        Path archive = Files.createDirectories(config.markDir().resolve("store/archive"));
+        assertThat(output(start())).contains("its mark_dir is lost");
+
+        Files.delete(archive);
+        Path rows = config.sourceDir().resolve("loans.csv");
+        String sound = Files.readString(rows);
+        Files.writeString(rows, sound + "100,spoilt\n");
+        assertThat(output(start())).contains("is not a number");
+
+        Files.writeString(rows, sound);
+        start();
+        assertThat(SiteAdmin.publish(config, loans("next", 2)).summary()).isEqualTo("Replaced: loans");
+    }
+
+    @Test
     void refusesBadDataAndStrangers() throws Exception {
         start();
         Path bad = loans("bad", 2);

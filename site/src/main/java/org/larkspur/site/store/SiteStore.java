@@ -42,6 +42,7 @@ public final class SiteStore implements AutoCloseable {
     private final ReentrantLock disks = new ReentrantLock();
 
     private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
+    private boolean historyLags;
     private boolean untidy;
     private boolean closed;
 
@@ -78,6 +79,10 @@ public final class SiteStore implements AutoCloseable {
             store.close();
             throw e;
         }
+    }
+
+    public static boolean hasPublished(Path archiveFolder) {
+        return !Files.notExists(archiveFolder.resolve(VersionArchive.INDEX));
     }
 
     /** How many tables a site remembers having published, without opening its store. */
@@ -224,6 +229,9 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
+            if (historyLags) {
+                archive.remember(served.getLast());
+            }
             Map<DatasetName, Part> parts = new HashMap<>();
             Optional<Publication> last = served.stream().reduce((older, newer) -> newer);
             last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
@@ -238,7 +246,7 @@ public final class SiteStore implements AutoCloseable {
                     && parts.size() > last.get().parts().size()) {
                 archive.noteUnconfirmedDatasets();
             }
-            commit(next, Duration.ZERO);
+            commit(next, Duration.ZERO, last.isPresent());
             listeners.forEach(Runnable::run);
             return next.version();
         } finally {
@@ -265,7 +273,7 @@ public final class SiteStore implements AutoCloseable {
                             .formatted(last.version(), e.getMessage(), archive.howToStartAnew()));
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
-        commit(rebuilt, settings.grace());
+        commit(rebuilt, settings.grace(), false);
         untidy = true;
         tidy();
     }
@@ -298,16 +306,38 @@ public final class SiteStore implements AutoCloseable {
         new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last, next);
     }
 
-    /** The history follows the list, so that it never names what was not published. The next start completes it. */
-    private void commit(Publication next, Duration grace) throws IOException {
+    /**
+     * The history follows the list, so that it never names what was not published. The next start or publication completes it.
+     *
+     * @param serving whether another version is current. A start would serve this one, so it then stands unless it is off the list again
+     */
+    private void commit(Publication next, Duration grace, boolean serving) throws IOException {
         Snapshot snapshot = snapshotOf(next);
         List<Publication> all = new ArrayList<>(versions.publications());
         all.removeIf(known -> known.version().equals(next.version()));
         all.add(next);
         archive.record(all);
-        archive.remember(next);
+        try {
+            archive.remember(next);
+            historyLags = false;
+        } catch (IOException e) {
+            if (!serving || takesBackTheList()) {
+                throw e;
+            }
+            LOG.warn("Version {} stands, though the history lacks it for now: {}", next.version(), e.toString());
+            historyLags = true;
+        }
         versions.makeCurrent(next, snapshot, grace);
         LOG.info("Serving version {}", next.version());
+    }
+
+    private boolean takesBackTheList() throws IOException {
+        try {
+            archive.record(versions.publications());
+            return true;
+        } catch (IOException _) {
+            return archive.publications().equals(versions.publications());
+        }
     }
 
     private Snapshot snapshotOf(Publication publication) throws IOException {

@@ -32,6 +32,8 @@ final class VersionArchive {
     /** @param tables the latest first */
     record History(List<Publication.Part> tables) {}
 
+    static final String INDEX = "publications.json";
+
     /** Each costs 16 bytes a row. */
     private static final int TABLES_REMEMBERED_PER_DATASET = 12;
 
@@ -41,7 +43,7 @@ final class VersionArchive {
     private final Path files;
 
     VersionArchive(Path folder) throws IOException {
-        this.index = folder.resolve("publications.json");
+        this.index = folder.resolve(INDEX);
         this.history = folder.resolve("history.json");
         this.unconfirmed = folder.resolve("unconfirmed");
         this.files = Durable.createFolder(folder.toAbsolutePath().normalize().resolve("archive"));

@@ -9,13 +9,16 @@ import static org.larkspur.site.store.Disks.rows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +147,31 @@ class PublishingTest {
                     .hasMessageStartingWith(next.resolve("margins.csv") + ": column 'rate' is not a number in line 2");
             assertThat(store.current()).isSameAs(before);
             assertThat(disks.files(disks.root())).isEqualTo(files);
+        }
+    }
+
+    /** The history's draft is a pipe. That holds the publisher once the list is written, and then cannot be flushed. */
+    @Test
+    @Timeout(120)
+    void aPublicationThatCannotBeTakenOffTheListAgainStands() throws Exception {
+        Path pipe = disks.marks().resolve(".history.json.draft");
+        Path obstacle = disks.marks().resolve(".publications.json.draft");
+        try (SiteStore store = disks.open(all(1))) {
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            FutureTask<?> publishing = new FutureTask<>(() -> store.publish(Map.of(LOANS, all(2))));
+            Thread.ofPlatform().daemon().start(publishing);
+            Files.readAllBytes(pipe);
+            Files.createDirectory(obstacle);
+            Files.newOutputStream(pipe, StandardOpenOption.WRITE).close();
+
+            publishing.get();
+            assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
+
+            Files.delete(pipe);
+            Files.delete(obstacle);
+            store.publish(Map.of(LOANS, all(3)));
+            assertThat(SiteStore.tablesPublished(disks.marks())).isEqualTo(3);
         }
     }
 
