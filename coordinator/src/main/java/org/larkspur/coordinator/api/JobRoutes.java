@@ -65,7 +65,8 @@ final class JobRoutes {
 
     void plan(AnalystId analyst, Context http) throws IOException, InterruptedException {
         Job job = found(jobs.status(analyst, id(http), Duration.ZERO)).job();
-        http.contentType(ApiJson.TYPE).result(jobs.documents().plan(job.id()));
+        byte[] plan = jobs.documents().plan(job.id()).orElseThrow(() -> Rejection.notFound("plan"));
+        http.contentType(ApiJson.TYPE).result(plan);
     }
 
     void output(AnalystId analyst, Context http) throws IOException, InterruptedException {

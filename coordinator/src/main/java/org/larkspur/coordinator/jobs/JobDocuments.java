@@ -40,6 +40,11 @@ public final class JobDocuments {
     private static final String WAIT_FOR_ROOM =
             "None is dropped in its first 7 days. Try again when your oldest jobs have reached that age.";
 
+    private static final JobError LOST = new JobError(
+            ErrorCode.INTERNAL,
+            "the coordinators' records of this job differed, and too little was left to finish it",
+            "Submit it again, under a new request id.");
+
     private final Ledger ledger;
 
     JobDocuments(Ledger ledger) {
@@ -50,9 +55,10 @@ public final class JobDocuments {
         return JSON.readValue(ledger.read(id, Document.REQUEST), JobRequest.class);
     }
 
-    /** As JSON: the plan that the job had when it was accepted. */
-    public byte[] plan(JobId id) throws IOException {
-        return ledger.read(id, Document.PLAN);
+    /** As JSON: the plan that the job had when it was accepted. Empty if the ledgers have lost it. */
+    public Optional<byte[]> plan(JobId id) throws IOException {
+        boolean lost = ledger.pieces(id, Document.PLAN) == 0;
+        return lost ? Optional.empty() : Optional.of(ledger.read(id, Document.PLAN));
     }
 
     /** Some of an output's cells, in row-major order. */
@@ -87,8 +93,10 @@ public final class JobDocuments {
         return ledger.job(id).map(Job::hasEnded).orElse(true);
     }
 
+    /** An empty document is what {@link Command.GiveUp} leaves. */
     AttemptReport report(JobId id) throws IOException {
-        return JSON.readValue(ledger.read(id, Document.REPORT), AttemptReport.class);
+        byte[] report = ledger.read(id, Document.REPORT);
+        return report.length == 0 ? AttemptReport.BLANK.failed(LOST) : JSON.readValue(report, AttemptReport.class);
     }
 
     static void accept(LeaderTerm leaderTerm, JobId id, String requestId, JobRequest request, Explanation plan) {

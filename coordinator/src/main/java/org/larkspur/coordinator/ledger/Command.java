@@ -39,6 +39,14 @@ public sealed interface Command {
      */
     record Restore(Job job, Document document, int index) implements Command {}
 
+    /**
+     * Fails a job that the ledgers can no longer finish, with an empty report: one that has not ended, or one that is only
+     * partly restored. Has no effect where the job is unknown or whole, or has ended since. Holds in any leader term.
+     *
+     * @param job as its writer last saw it
+     */
+    record GiveUp(Job job, long time) implements Command {}
+
     /** Keeps a small value on behalf of the sites: what one has announced, or the head of its boundary log. */
     record Put(String key, byte[] value) implements Command {}
 

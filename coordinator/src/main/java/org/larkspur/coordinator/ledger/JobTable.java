@@ -75,8 +75,7 @@ final class JobTable {
 
     /** @return false if the entry is void, because its leader term is over */
     synchronized boolean apply(LedgerEntry entry) throws IOException {
-        if (entry.term() != term
-                && !(entry.command() instanceof Command.Inaugurate || entry.command() instanceof Command.Restore)) {
+        if (entry.term() != term && !holdsInAnyTerm(entry.command())) {
             return false;
         }
         switch (entry.command()) {
@@ -88,6 +87,7 @@ final class JobTable {
             case Command.Complete(AttemptId attempt, long time) -> complete(attempt, time, entry);
             case Command.Fail(JobId id, long time) -> fail(id, time, entry);
             case Command.Restore restore -> restore(restore, entry);
+            case Command.GiveUp(Job job, long time) -> giveUp(job, time);
             case Command.Put(String key, byte[] value) -> values.put(key, value);
             case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
             case Command.Age(long millis) -> {
@@ -148,6 +148,12 @@ final class JobTable {
 
     synchronized Image image() {
         return new Image(term, rows().toList(), Map.copyOf(values), clock);
+    }
+
+    private static boolean holdsInAnyTerm(Command command) {
+        return command instanceof Command.Inaugurate
+                || command instanceof Command.Restore
+                || command instanceof Command.GiveUp;
     }
 
     private void accept(Command.Accept accept, LedgerEntry entry) throws IOException {
@@ -241,6 +247,20 @@ final class JobTable {
             ended.remove(row);
             write(row.job(), row.documents(), isNext ? entry.attachments() : Map.of());
         }
+    }
+
+    private void giveUp(Job seen, long time) throws IOException {
+        Row row = row(seen.id()).orElse(null);
+        if (row == null || row.isWhole() || row.job().hasEnded() != seen.hasEnded()) {
+            return;
+        }
+        if (seen.hasEnded()) {
+            ended.remove(row);
+        }
+        write(
+                row.job().ended(Outcome.FAILED, time),
+                dropRecovery(row).without(Document.OUTPUTS).documents(),
+                Map.of(Document.REPORT, new byte[0]));
     }
 
     private static boolean isPartlyRestored(Row row, Job job) {

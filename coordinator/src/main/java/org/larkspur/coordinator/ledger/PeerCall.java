@@ -19,8 +19,10 @@ enum PeerCall {
     DIGEST,
     /** For those of the caller's ended jobs that the peer lacks. */
     OFFER,
-    /** To commit a {@link Command.Restore}, if the peer leads. */
-    RESTORE;
+    /** To commit a {@link Command.Restore} or a {@link Command.GiveUp}, if the peer leads. */
+    RESTORE,
+    /** For those of some jobs that the peer has never heard of. */
+    UNKNOWN;
 
     private static final int MAX_BYTES = 16 << 20;
 

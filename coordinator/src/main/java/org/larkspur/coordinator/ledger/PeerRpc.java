@@ -131,6 +131,7 @@ final class PeerRpc implements RaftServerRpc {
             case DIGEST -> StateComparison.answer(machine, recoveryGuard.isOver() && !silent.getAsBoolean());
             case OFFER -> results.answerOffers(request);
             case RESTORE -> results.answerRestore(request);
+            case UNKNOWN -> results.answerUnknown(request);
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.slf4j.Logger;
@@ -19,12 +20,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives other coordinators the ended jobs that only this one has, through the log. Nobody can tell which of two differing
  * ledgers is right, but a job that has ended in either was really run, and an analyst may have been told so.
+ *
+ * <p>A job that has not ended may never have been accepted, and must not run. It is failed, and then given like any other.
  */
 final class ResultTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(ResultTransfer.class);
     private static final int OFFERS_IN_A_CALL = 1000;
-    private static final Duration BETWEEN_OFFERS = Duration.ofMillis(200);
-    private static final int MOST_OFFERS = 25;
+    private static final Duration BETWEEN_CHECKS = Duration.ofMillis(200);
+    private static final int MOST_CHECKS = 25;
 
     /** Less than a caller waits. A large piece gets more, as a large call does. */
     private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(4);
@@ -53,8 +56,9 @@ final class ResultTransfer {
                 .map(JobTable.Row::job)
                 .toList();
         for (int from = 0; from < ended.size(); from += OFFERS_IN_A_CALL) {
+            List<Job> offers = ended.subList(from, Math.min(from + OFFERS_IN_A_CALL, ended.size()));
             List<Job> given = new ArrayList<>();
-            for (Job job : lackingAt(peer, ended.subList(from, Math.min(from + OFFERS_IN_A_CALL, ended.size())))) {
+            for (Job job : ask(peer, PeerCall.OFFER, offers)) {
                 if (restore(job)) {
                     given.add(job);
                 }
@@ -63,11 +67,41 @@ final class ResultTransfer {
         }
     }
 
+    /**
+     * Fails those of the jobs that none of these peers knows.
+     *
+     * @param unfinished as of an entry that these peers have applied, so that none is merely new to them
+     */
+    void giveUpUnknownTo(Collection<PeerClient> differing, List<Job> unfinished)
+            throws IOException, InterruptedException {
+        List<Job> unknown = unfinished;
+        for (PeerClient peer : differing) {
+            unknown = ask(peer, PeerCall.UNKNOWN, unknown);
+        }
+        giveUp(unknown);
+    }
+
+    /** Returns once each has a report here: an empty one, unless its own came first. */
+    void giveUp(List<Job> jobs) throws IOException, InterruptedException {
+        for (Job job : jobs) {
+            if (isIncomplete(job)) {
+                LOG.error("job {}: the coordinators have lost what is needed to finish it, so it fails", job.id());
+                commit(new LedgerEntry(0, new Command.GiveUp(job, System.currentTimeMillis()), Map.of()));
+            }
+        }
+        for (int checks = 1; jobs.stream().anyMatch(this::isIncomplete); checks++) {
+            pause(checks, "the jobs that were given up have yet to fail here");
+        }
+    }
+
+    /** Answers with those of a peer's jobs that this ledger has no trace of. */
+    byte[] answerUnknown(byte[] request) throws IOException {
+        return select(request, job -> machine.table().row(job.id()).isEmpty());
+    }
+
     /** Answers with those of a peer's offers that this ledger lacks. */
     byte[] answerOffers(byte[] request) throws IOException {
-        return LedgerEntry.JSON.writeValueAsBytes(Stream.of(LedgerEntry.JSON.readValue(request, Job[].class))
-                .filter(machine.table()::lacks)
-                .toList());
+        return select(request, machine.table()::lacks);
     }
 
     /** Answers with no bytes unless this coordinator leads, and has committed the peer's entry. */
@@ -75,18 +109,34 @@ final class ResultTransfer {
         return new byte[commitHere(LedgerEntry.decode(ByteString.copyFrom(request))) ? 1 : 0];
     }
 
-    private static List<Job> lackingAt(PeerClient peer, List<Job> offers) throws IOException {
-        byte[] reply = peer.call(PeerCall.OFFER, LedgerEntry.JSON.writeValueAsBytes(offers));
+    private boolean isIncomplete(Job job) {
+        return machine.table().row(job.id()).filter(row -> !row.isWhole()).isPresent();
+    }
+
+    private static List<Job> ask(PeerClient peer, PeerCall call, List<Job> jobs) throws IOException {
+        byte[] reply = peer.call(call, LedgerEntry.JSON.writeValueAsBytes(jobs));
         return List.of(LedgerEntry.JSON.readValue(reply, Job[].class));
     }
 
+    private static byte[] select(byte[] request, Predicate<Job> wanted) throws IOException {
+        return LedgerEntry.JSON.writeValueAsBytes(Stream.of(LedgerEntry.JSON.readValue(request, Job[].class))
+                .filter(wanted)
+                .toList());
+    }
+
     private static void awaitApplied(PeerClient peer, List<Job> given) throws IOException, InterruptedException {
-        for (int offers = 1; !given.isEmpty() && !lackingAt(peer, given).isEmpty(); offers++) {
-            if (offers == MOST_OFFERS) {
-                throw new IOException("a peer has yet to apply the jobs that it was given");
-            }
-            Thread.sleep(BETWEEN_OFFERS);
+        for (int checks = 1;
+                !given.isEmpty() && !ask(peer, PeerCall.OFFER, given).isEmpty();
+                checks++) {
+            pause(checks, "a peer has yet to apply the jobs that it was given");
         }
+    }
+
+    private static void pause(int checks, String awaited) throws IOException, InterruptedException {
+        if (checks == MOST_CHECKS) {
+            throw new IOException(awaited);
+        }
+        Thread.sleep(BETWEEN_CHECKS);
     }
 
     /** All its pieces are read first, so that no job is begun that cannot be finished. */

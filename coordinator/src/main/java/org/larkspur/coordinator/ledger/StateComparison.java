@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
@@ -52,8 +53,12 @@ final class StateComparison {
             return;
         }
         Map<PeerClient, String> others = askPeers();
-        if (isMajority(1 + Collections.frequency(others.values(), own.text()))) {
-            settled = own;
+        int agreeing = Collections.frequency(others.values(), own.text());
+        if (isMajority(1 + agreeing)) {
+            // Only if all agree is it certain that nobody has the rest of a job.
+            if (own.partlyRestored().isEmpty() || (agreeing == peers.size() && giveUpPartlyRestored(own))) {
+                settled = own;
+            }
         } else if (outvotes(others.values(), own)) {
             // Asked again, since a transfer takes time, in which one of them may itself have been outvoted.
             if (giveResults(others, own) && outvotes(askPeers().values(), own)) {
@@ -85,15 +90,27 @@ final class StateComparison {
     }
 
     private boolean giveResults(Map<PeerClient, String> others, StateDigest own) throws InterruptedException {
+        List<PeerClient> differing = others.keySet().stream()
+                .filter(peer -> own.contradicts(others.get(peer)))
+                .toList();
         try {
-            for (Map.Entry<PeerClient, String> other : others.entrySet()) {
-                if (own.contradicts(other.getValue())) {
-                    results.giveTo(other.getKey());
-                }
+            results.giveUpUnknownTo(differing, own.unfinished());
+            for (PeerClient peer : differing) {
+                results.giveTo(peer);
             }
             return true;
         } catch (IOException e) {
             LOG.warn("this ledger differs from the others, and cannot yet give them its results: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    private boolean giveUpPartlyRestored(StateDigest own) throws InterruptedException {
+        try {
+            results.giveUp(own.partlyRestored());
+            return true;
+        } catch (IOException e) {
+            LOG.warn("the jobs that no ledger has in full cannot yet be failed: {}", e.getMessage());
             return false;
         }
     }

@@ -13,6 +13,7 @@ final class StateDigest {
     private final String entry;
     private List<JobTable.Row> rows;
     private String text;
+    private List<Job> incomplete;
 
     StateDigest(TermIndex entry, List<JobTable.Row> rows) {
         this.entry = entry.getTerm() + "-" + entry.getIndex() + ":";
@@ -20,17 +21,37 @@ final class StateDigest {
     }
 
     synchronized String text() {
-        if (text == null) {
-            text = entry
-                    + Sha256.hex(rows.stream().map(StateDigest::of).sorted().collect(Collectors.joining()));
-            rows = List.of();
-        }
+        compute();
         return text;
+    }
+
+    /** The jobs that had not ended after the entry. */
+    synchronized List<Job> unfinished() {
+        compute();
+        return incomplete.stream().filter(job -> !job.hasEnded()).toList();
+    }
+
+    /** The ended jobs of which only some pieces had come by then. */
+    synchronized List<Job> partlyRestored() {
+        compute();
+        return incomplete.stream().filter(Job::hasEnded).toList();
     }
 
     /** Digests of different entries say nothing about each other. */
     boolean contradicts(String other) {
         return other.startsWith(entry) && !other.equals(text());
+    }
+
+    private void compute() {
+        if (text == null) {
+            text = entry
+                    + Sha256.hex(rows.stream().map(StateDigest::of).sorted().collect(Collectors.joining()));
+            incomplete = rows.stream()
+                    .filter(row -> !row.isWhole())
+                    .map(JobTable.Row::job)
+                    .toList();
+            rows = List.of();
+        }
     }
 
     private static String of(JobTable.Row row) {

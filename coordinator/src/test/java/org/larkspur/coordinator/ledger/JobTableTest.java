@@ -227,6 +227,41 @@ class JobTableTest {
         assertThat(kept()).isEmpty();
     }
 
+    @Test
+    void aJobThatIsGivenUpFailsWithAnEmptyReportAndNoOutputs() throws IOException {
+        accept(JOB);
+        Job queued = table.row(JOB).orElseThrow().job();
+        apply(new Command.Start(attempt(1), 2));
+        apply(new Command.Extend(attempt(1)), "begun");
+
+        giveUp(queued);
+        apply(new Command.Complete(attempt(1), 9), "late");
+
+        JobTable.Row row = table.row(JOB).orElseThrow();
+        assertThat(row.job().outcome()).isEqualTo(Job.Outcome.FAILED);
+        assertThat(row.isWhole()).isTrue();
+        assertThat(row.bytes()).isZero();
+    }
+
+    /** The job may have completed, and its transfer begun, while the entry was on its way. */
+    @Test
+    void givingUpTooLateSpoilsNoResult() throws IOException {
+        Job running = new Job(JOB, ADA, "job", 1, 1, 2, null, 0);
+        giveUp(running);
+        assertThat(kept()).isEmpty();
+
+        restore(Document.REQUEST, 0, "script");
+        giveUp(running);
+        restore(Document.REPORT, 0, "report");
+        giveUp(LOST);
+
+        assertThat(table.jobsOf(ADA)).containsExactly(LOST);
+    }
+
+    private void giveUp(Job seen) throws IOException {
+        table.apply(LedgerEntry.decode(new LedgerEntry(-1, new Command.GiveUp(seen, 5), Map.of()).encode()));
+    }
+
     private void restore(Document document, int index, String piece) throws IOException {
         Map<Document, byte[]> attached = Map.of(document, piece.getBytes(StandardCharsets.UTF_8));
         table.apply(

@@ -3,14 +3,19 @@ package org.larkspur.coordinator.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +24,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.jobs.JobLimits;
 import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -139,20 +145,83 @@ class StateComparisonTest {
     }
 
     @Test
-    @KnownIssue("L1: an unfinished job that only the outvoted ledger knows is set aside with it")
-    void anUnfinishedJobThatOnlyOneLedgerStillHasIsKept() throws IOException {
+    void aJobThatNoLedgerHasInFullFails() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            JobId id = new JobId(cluster.leader().ada().complete(1, 10));
+            restartWithRows(
+                    cluster,
+                    cluster.nodes,
+                    (_, row) -> Optional.of(
+                            row.without(Document.PLAN).without(Document.OUTPUTS).without(Document.REPORT)));
+
+            for (Node node : cluster.nodes) {
+                assertFailsAsLost(node, id);
+                assertThat(node.ada().get("/v1/jobs/" + id + "/plan").status()).isEqualTo(404);
+            }
+        }
+    }
+
+    @Test
+    void anUnfinishedJobThatOnlyOneLedgerStillHasFailsAndNoOtherDoes() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Node sound = cluster.nodes.getFirst();
             List<Node> fed = cluster.others(sound);
             JobId id = new JobId(cluster.leader().ada().submit("{'script': 'hold'}"));
-            restartWithRowsMissing(cluster, fed, (_, _) -> true);
+            JobId known = new JobId(cluster.leader().ada().submit("{'script': 'hold'}"));
+            restartWithRowsMissing(cluster, fed, (_, job) -> job.id().equals(id));
 
-            await().atMost(Coordinators.PATIENCE)
-                    .until(() -> hasStopped(sound)
-                            || fed.stream().allMatch(node -> node.ledger.job(id).isPresent()));
+            sound.awaitRole(ReplicaStatus.Role.STOPPED);
 
-            assertThat(fed).allMatch(node -> node.ledger.job(id).isPresent());
+            for (Node node : fed) {
+                assertThat(node.ledger.job(id)).isPresent();
+                assertFailsAsLost(node, id);
+                assertThat(node.ledger.unfinished()).map(Job::id).containsExactly(known);
+            }
         }
+    }
+
+    @Test
+    @KnownIssue("L1: a ledger that is too far behind to be compared is replaced by a snapshot, even by a wrong one")
+    void aResultThatOnlyALedgerFarBehindStillHasIsKept() throws IOException {
+        Retention shortLog = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 8);
+        try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, shortLog)) {
+            Node sound = cluster.nodes.getFirst();
+            List<Node> fed = cluster.others(sound);
+            String id = cluster.leader().ada().complete(1, 10);
+            await().atMost(Coordinators.PATIENCE).until(() -> hasResult(sound, id));
+            stopWithRows(cluster, fed, (_, _) -> Optional.empty());
+            for (Node node : fed) {
+                node.start();
+            }
+            long end = logOf(cluster.leader()).getNextIndex();
+            await().pollInterval(Duration.ofMillis(10)).until(() -> {
+                cluster.leader().ada().complete(2, 2500);
+                return fed.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
+            });
+            String latest = cluster.leader().ada().complete(3, 10);
+
+            sound.start();
+            await().atMost(Coordinators.PATIENCE).until(() -> hasResult(sound, latest));
+
+            assertThat(cluster.nodes).anyMatch(node -> hasResult(node, id));
+        }
+    }
+
+    private static RaftLog logOf(Node node) {
+        LedgerMachine machine = node.ledger.replica().machine();
+        try {
+            return machine.getServer().join().getDivision(machine.getGroupId()).getRaftLog();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void assertFailsAsLost(Node node, JobId id) {
+        await().atMost(Coordinators.PATIENCE)
+                .until(() -> node.ada().get("/v1/jobs/" + id).status() == 200);
+        JsonNode job = node.ada().job(id.name());
+        assertThat(job.get("state").asText()).isEqualTo("FAILED");
+        assertThat(job.get("error").toString()).contains("INTERNAL", "Submit it again");
     }
 
     /** As an earlier release left a ledger that was fed a deposed leader's entries, and then took a snapshot. */
@@ -166,6 +235,21 @@ class StateComparisonTest {
     }
 
     private static void restartWithRowsMissing(Coordinators cluster, List<Node> fed, BiPredicate<Node, Job> missing)
+            throws IOException {
+        restartWithRows(cluster, fed, (node, row) -> Optional.of(row).filter(_ -> !missing.test(node, row.job())));
+    }
+
+    private static void restartWithRows(
+            Coordinators cluster, List<Node> fed, BiFunction<Node, JobTable.Row, Optional<JobTable.Row>> spoil)
+            throws IOException {
+        stopWithRows(cluster, fed, spoil);
+        for (Node node : cluster.nodes) {
+            node.start();
+        }
+    }
+
+    private static void stopWithRows(
+            Coordinators cluster, List<Node> fed, BiFunction<Node, JobTable.Row, Optional<JobTable.Row>> spoil)
             throws IOException {
         long applied = cluster.nodes.stream()
                 .mapToLong(node -> node.ledger.replica().info().getLastAppliedIndex())
@@ -191,12 +275,9 @@ class StateComparisonTest {
             TermIndex last = Snapshots.newestIn(snapshot).orElseThrow();
             JobTable.Image image = Snapshots.readImage(snapshot, last);
             List<JobTable.Row> kept = image.rows().stream()
-                    .filter(row -> !missing.test(node, row.job()))
+                    .flatMap(row -> spoil.apply(node, row).stream())
                     .toList();
             Snapshots.writeImage(snapshot, last, new JobTable.Image(image.term(), kept, image.values(), image.clock()));
-        }
-        for (Node node : cluster.nodes) {
-            node.start();
         }
     }
 
