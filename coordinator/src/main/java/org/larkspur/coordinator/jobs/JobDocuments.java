@@ -38,7 +38,7 @@ public final class JobDocuments {
 
     private static final String SHARE_IS_FULL = "your recent jobs fill your share of the space for results";
     private static final String WAIT_FOR_ROOM =
-            "None is dropped in its first 7 days. Try again when your oldest jobs have reached that age.";
+            "Each is kept for 30 days. Try again when your oldest jobs have reached that age.";
 
     private static final JobError LOST = new JobError(
             ErrorCode.INTERNAL,

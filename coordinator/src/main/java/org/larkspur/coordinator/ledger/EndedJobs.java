@@ -73,35 +73,12 @@ final class EndedJobs {
         }
     }
 
-    /** Spares the analyst's newest job, whatever its size. */
-    void trim(AnalystId analyst, long clock) {
+    /** Whether the analyst's results overfill their share, or so many more jobs would. */
+    boolean isFull(AnalystId analyst, int more) {
         Share share = shares.get(analyst);
-        while (share.rows.size() > 1
-                && !isFresh(share.rows.getFirst(), clock)
-                && (exceeds(share.rows.size(), rows.size(), retention.jobs())
-                        || exceeds(share.bytes, bytes, retention.bytes()))) {
-            forgetOldestOf(analyst);
-        }
-    }
-
-    /** Whether so many more jobs would overfill the analyst's share, even if all but the fresh ones went. */
-    boolean isFull(AnalystId analyst, int more, long clock) {
-        Share share = shares.getOrDefault(analyst, new Share());
-        long spareJobs = 0;
-        long spareBytes = 0;
-        var oldestFirst = share.rows.iterator();
-        while ((more > 0
-                        && exceeds(
-                                share.rows.size() + more - spareJobs, rows.size() + more - spareJobs, retention.jobs()))
-                || exceeds(share.bytes - spareBytes, bytes - spareBytes, retention.bytes())) {
-            Row next = oldestFirst.hasNext() ? oldestFirst.next() : null;
-            if (next == null || isFresh(next, clock)) {
-                return next != null;
-            }
-            spareJobs++;
-            spareBytes += next.bytes();
-        }
-        return false;
+        return share != null
+                && ((more > 0 && exceeds(share.rows.size() + more, rows.size() + more, retention.jobs()))
+                        || exceeds(share.bytes, bytes, retention.bytes()));
     }
 
     /**
@@ -119,11 +96,6 @@ final class EndedJobs {
 
     private static boolean exceeds(long held, long heldByAll, long limit) {
         return held > Math.max(limit - heldByAll, limit / LEAST_SHARE);
-    }
-
-    private boolean isFresh(Row row, long clock) {
-        return !retention.fresh().isZero()
-                && clock - row.endedOnClock() <= retention.fresh().toMillis();
     }
 
     private Row oldest() {

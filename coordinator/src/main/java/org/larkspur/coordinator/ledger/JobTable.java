@@ -120,7 +120,7 @@ final class JobTable {
     }
 
     synchronized boolean isFull(AnalystId analyst, int moreJobs) {
-        return ended.isFull(analyst, moreJobs, clock);
+        return ended.isFull(analyst, moreJobs);
     }
 
     synchronized List<Job> unfinished() {
@@ -214,7 +214,7 @@ final class JobTable {
         Row row = current(attempt);
         if (row != null) {
             write(row.job().ended(Outcome.COMPLETED, time), dropRecovery(row).documents(), entry.attachments());
-            makeRoom(row.job().analyst(), time);
+            applyOldRetention(time);
         }
     }
 
@@ -225,7 +225,7 @@ final class JobTable {
                     row.job().ended(Outcome.FAILED, time),
                     dropRecovery(row).without(Document.OUTPUTS).documents(),
                     entry.attachments());
-            makeRoom(row.job().analyst(), time);
+            applyOldRetention(time);
         }
     }
 
@@ -303,11 +303,9 @@ final class JobTable {
         }
     }
 
-    private void makeRoom(AnalystId analyst, long wallTime) {
+    private void applyOldRetention(long wallTime) {
         if (clock == 0) {
             ended.forgetAsOfOld(wallTime);
-        } else {
-            ended.trim(analyst, clock);
         }
     }
 }

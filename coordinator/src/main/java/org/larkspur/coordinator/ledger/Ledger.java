@@ -90,7 +90,7 @@ public final class Ledger implements Closeable {
         return table().isFull(analyst, 1);
     }
 
-    /** Whether the analyst's results take more bytes than their share, and none of them may go. */
+    /** Whether the analyst's results take more bytes than their share. */
     public boolean isOverfullFor(AnalystId analyst) {
         return table().isFull(analyst, 0);
     }

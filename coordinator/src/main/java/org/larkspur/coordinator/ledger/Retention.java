@@ -3,24 +3,17 @@ package org.larkspur.coordinator.ledger;
 import java.time.Duration;
 
 /**
- * How much the ledger keeps. An ended job is forgotten when it is older than {@code age}. Before that it can go only to
- * make room for its own analyst's later jobs, and never while it is fresh. A job that has not ended is never forgotten.
+ * How much the ledger keeps. An ended job is forgotten when it is older than {@code age}, and never to make room: an
+ * analyst whose share is full can submit no more. A job that has not ended is never forgotten.
  *
  * @param age on the ledger's own clock, which {@link Command.Age} moves
- * @param fresh an analyst whose share is full of jobs younger than this can submit no more
  * @param jobs that the analysts share
  * @param bytes of the documents of ended jobs, that the analysts share
  * @param logEntries between one snapshot and the next; a snapshot lets the log before it go
  */
-public record Retention(Duration age, Duration fresh, int jobs, long bytes, int logEntries) {
-    public static final Retention STANDARD =
-            new Retention(Duration.ofDays(30), Duration.ofDays(7), 100_000, 64L << 30, 4096);
+public record Retention(Duration age, int jobs, long bytes, int logEntries) {
+    public static final Retention STANDARD = new Retention(Duration.ofDays(30), 100_000, 64L << 30, 4096);
 
     /** How often a leader moves the ledger's clock, and by how much. */
     static final Duration TICK = Duration.ofMinutes(1);
-
-    /** Under which no job counts as fresh. */
-    public Retention(Duration age, int jobs, long bytes, int logEntries) {
-        this(age, Duration.ZERO, jobs, bytes, logEntries);
-    }
 }

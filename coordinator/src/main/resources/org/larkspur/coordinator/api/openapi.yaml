@@ -9,8 +9,8 @@ info:
     follow a redirect. After a 503 or a broken connection a submission may or may not have been accepted: send it
     again with the same `request_id`.
 
-    A job that has ended never changes. It is kept for 30 days. If your share of the space is full, your own new jobs
-    displace those of yours that are over 7 days old, and get 429 if there are none.
+    A job that has ended never changes. It is kept for 30 days. If your share of the space is full, your new jobs
+    get 429 until some of your old ones have expired.
 security:
   - token: []
 

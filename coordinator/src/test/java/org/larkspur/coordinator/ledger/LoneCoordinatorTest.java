@@ -131,12 +131,19 @@ class LoneCoordinatorTest {
 
     @Test
     void theDiskHoldsOnlyWhatIsRetained() throws IOException {
-        // One analyst may fill half of the space.
-        Retention tenJobs = new Retention(Duration.ofDays(1), 20, Long.MAX_VALUE, 12);
+        // A day passes before each job.
+        Retention tenJobs = new Retention(Duration.ofDays(9).plusHours(12), 1000, Long.MAX_VALUE, 12);
+        Command day = new Command.Age(Duration.ofDays(1).toMillis());
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, tenJobs)) {
             Node node = cluster.leader();
             List<String> ids = IntStream.range(0, 100)
-                    .mapToObj(seed -> node.ada().complete(seed, 1250))
+                    .mapToObj(seed -> {
+                        node.ledger
+                                .replica()
+                                .append(new LedgerEntry(cluster.terms.getLast(), day, Map.of()))
+                                .join();
+                        return node.ada().complete(seed, 1250);
+                    })
                     .toList();
 
             restart(cluster);

@@ -22,7 +22,7 @@ import org.larkspur.coordinator.jobs.JobLimits;
 class RetentionTest {
     private static final AnalystId ADA = new AnalystId("ada");
     private static final AnalystId BOB = new AnalystId("bob");
-    private static final Retention SMALL = new Retention(Duration.ofDays(30), Duration.ofDays(7), 9, 1000, 4096);
+    private static final Retention SMALL = new Retention(Duration.ofDays(30), 9, 1000, 4096);
     private static final long TEN_YEARS = Duration.ofDays(3650).toMillis();
 
     @TempDir
@@ -108,7 +108,7 @@ class RetentionTest {
     }
 
     @Test
-    void anAnalystMakesRoomOnlyByGivingUpTheirOwnJobsThatAreNoLongerFresh() throws IOException {
+    void anAnalystGetsRoomOnlyAsTheirJobsExpire() throws IOException {
         age(1);
         end(BOB, "bobs", 0);
         for (String name : List.of("a", "b", "c", "d")) {
@@ -121,20 +121,41 @@ class RetentionTest {
         assertThat(kept(ADA)).hasSize(5);
 
         age(8);
-        assertThat(table.isFull(ADA, 1)).isFalse();
+        assertThat(table.isFull(ADA, 1)).isTrue();
+        end(BOB, "later", 0);
         end(ADA, "f", 0);
-        assertThat(kept(ADA)).containsExactly("c", "d", "e", "f");
+        assertThat(kept(ADA)).hasSize(6);
 
+        age(23);
+        assertThat(table.isFull(ADA, 1)).isFalse();
         end(ADA, "large", 2000);
         assertThat(kept(ADA)).containsExactly("f", "large");
         assertThat(table.isFull(ADA, 0)).isTrue();
-        assertThat(kept(BOB)).containsExactly("bobs");
+        assertThat(kept(BOB)).containsExactly("later");
         assertThat(table.isFull(BOB, 1)).isFalse();
     }
 
     @Test
+    void aFullShareDisplacesNoJobBeforeItsThirtyDays() throws IOException {
+        table = new JobTable(JobTable.Image.EMPTY, Retention.STANDARD, packs);
+        age(1);
+        for (int job = 0; job < Retention.STANDARD.jobs() / 2; job++) {
+            end(ADA, "job-" + job, 0);
+        }
+
+        age(30);
+        end(ADA, "late", 0);
+
+        assertThat(table.row(new JobId("job-0"))).isPresent();
+        assertThat(table.isFull(ADA, 1)).isTrue();
+        age(1);
+        assertThat(kept(ADA)).containsExactly("late");
+        assertThat(table.isFull(ADA, 1)).isFalse();
+    }
+
+    @Test
     void aFloodIsTurnedAwayAndOtherAnalystsGoOn() throws IOException {
-        Retention nineJobs = new Retention(SMALL.age(), SMALL.fresh(), 9, Long.MAX_VALUE, 4096);
+        Retention nineJobs = new Retention(SMALL.age(), 9, Long.MAX_VALUE, 4096);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, nineJobs)) {
             Analyst ada = cluster.leader().ada();
             Analyst bob = cluster.leader().as("bob");
@@ -154,7 +175,7 @@ class RetentionTest {
 
     @Test
     void jobsThatWereAcceptedTogetherCannotOverfillAShare() throws IOException {
-        Retention oneResult = new Retention(SMALL.age(), SMALL.fresh(), 100, 1_000_000, 4096);
+        Retention oneResult = new Retention(SMALL.age(), 100, 1_000_000, 4096);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, oneResult)) {
             Analyst ada = cluster.leader().ada();
             String held = ada.submit("{'script': 'hold'}");

@@ -194,10 +194,11 @@ class StateComparisonTest {
                 node.start();
             }
             long end = logOf(cluster.leader()).getNextIndex();
-            await().pollInterval(Duration.ofMillis(10)).until(() -> {
-                cluster.leader().ada().complete(2, 2500);
-                return fed.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
-            });
+            for (int job = 0;
+                    job < 100 && !fed.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
+                    job++) {
+                cluster.leader().ada().complete(job, 2500);
+            }
             String latest = cluster.leader().ada().complete(3, 10);
 
             sound.start();
