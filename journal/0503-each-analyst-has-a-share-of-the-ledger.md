@@ -11,6 +11,8 @@ A result's size is not known in advance, so a job that ends when its analyst's b
 
 Dropping from whoever holds most was considered. It still lets one analyst's jobs delete another's.
 
+[Since then](1303-no-job-displaces-another.md) no job is displaced at all.
+
 **Test.** `RetentionTest`.
 
 **Cost.** Availability: an analyst who fills a share waits for up to 7 days, and one analyst alone keeps 50,000 jobs or

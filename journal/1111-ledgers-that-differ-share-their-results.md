@@ -19,7 +19,7 @@ A `Restore` adds nothing where the piece is already there, so a transfer that br
 deposed leader never got committed, which must not run. What no ledger holds any longer cannot be brought back.
 
 **Tests.** `StateComparisonTest.aResultThatOnlyOneLedgerStillHasIsKept` and the one after it, and four in `JobTableTest`.
-`anUnfinishedJobThatOnlyOneLedgerStillHasIsKept` is expected to fail.
+The unfinished job [now fails by name](1300-an-unfinished-job-that-one-ledger-knows.md).
 
 **Cost.** A new kind of entry and two new calls between coordinators, in protocol version 3. None occurs while the ledgers agree. An odd ledger serves for as
 long as its transfer takes. A restored job is kept for another 30 days, and asking for it gives an error until its last piece has come.

@@ -13,6 +13,6 @@ upgrade all three coordinators gave the six as they had been. They also did when
 during the transfer. A job that is partly restored answers 503.
 
 **What remains.** The wrong ledger had also run 38 submissions that were never committed or acknowledged. Such jobs have ended, so they are restored with the rest, and their analyst sees them.
-Giving those 38 took 9 s, in which the odd ledger served. If the giver's disk is lost in the middle of a job, that job answers 503 until it expires.
+Giving those 38 took 9 s, in which the odd ledger served. If the giver's disk is lost in the middle of a job, that job answered 503 until it expired, and [now fails](1301-a-job-that-no-ledger-has-in-full.md).
 
 **Cost.** A restored job counts as recent for 7 days, and so against its analyst's share, in every ledger.
