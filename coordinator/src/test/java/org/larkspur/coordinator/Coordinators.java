@@ -219,6 +219,7 @@ public final class Coordinators implements AutoCloseable {
                 ledger = null;
                 api.close();
                 jobs.close();
+                TestPorts.awaitFree(apiAddress, PATIENCE);
             }
         }
 

@@ -1,11 +1,14 @@
 package org.larkspur.coordinator;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Ports that stay free while their node is stopped. They come in blocks, and a JVM owns a block for as long as it listens on
@@ -37,6 +40,22 @@ final class TestPorts implements AutoCloseable {
                 if (beginsBlock) {
                     next = port + BLOCK;
                 }
+            }
+        }
+    }
+
+    /** A listening socket is closed only when the thread that accepts on it next runs, and Jetty does not wait for that. */
+    static void awaitFree(InetSocketAddress address, Duration patience) throws IOException {
+        long start = System.nanoTime();
+        while (true) {
+            try {
+                new ServerSocket(address.getPort(), 1, HOST).close();
+                return;
+            } catch (BindException stillHeld) {
+                if (System.nanoTime() - start > patience.toNanos()) {
+                    throw stillHeld;
+                }
+                LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
             }
         }
     }
