@@ -157,6 +157,31 @@ class LoneCoordinatorTest {
     }
 
     @Test
+    void aJobWhoseRequestCannotBeReadForAMomentStillRuns() throws IOException {
+        JobLimits oneAtATime = new JobLimits(1, 1, 9, 9, 20, Duration.ofDays(1));
+        try (Coordinators cluster = new Coordinators(folder, 1, oneAtATime, Retention.STANDARD)) {
+            Node node = cluster.leader();
+            node.ada().submit("{'script': 'hold'}");
+            await().until(() -> cluster.engine.started.size() == 1);
+            String id = node.ada().submit("{'script': 'draw'}");
+            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
+            Path hidden = Files.move(pack, folder.resolve("hidden"));
+
+            cluster.engine.release.countDown();
+            await().until(() -> node.ledger.job(new JobId(id)).orElseThrow().hasEnded() || isPausing(id));
+            Files.move(hidden, pack);
+
+            assertThat(node.ada().awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    private static boolean isPausing(String job) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread ->
+                        thread.getName().startsWith("job-" + job) && thread.getState() == Thread.State.TIMED_WAITING);
+    }
+
+    @Test
     void aDamagedResultIsNeverServed() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
