@@ -20,13 +20,14 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
- * One file of Ratis's log, read without changing it. Ratis's own reader truncates or deletes what it cannot read, and does
- * not tell a failed read from a failed checksum.
+ * One file of Ratis's log, read without changing it. Ratis's own reader does not tell
+ * a failed read from a failed checksum.
  *
  * @param entries those before the first that is unsound, without their commands
+ * @param soundBytes where the last of those entries ends
  * @param whole whether nothing is missing, and nothing but padding follows them
  */
-record LogSegment(Path file, long first, List<LogEntryProto> entries, boolean whole) {
+record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundBytes, boolean whole) {
     static final String OPEN_PREFIX = "log_inprogress_";
 
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
@@ -176,11 +177,12 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, boolean wh
                 at = frame.end();
             }
         }
+        int soundBytes = at;
         while (at < bytes.length && bytes[at] == 0) {
             at++;
         }
         boolean whole = namedLast == Long.MAX_VALUE ? at == bytes.length : first + entries.size() > namedLast;
-        return new LogSegment(file, first, entries, whole);
+        return new LogSegment(file, first, entries, soundBytes, whole);
     }
 
     private static Optional<Frame> frameAt(byte[] bytes, int at) throws IOException {

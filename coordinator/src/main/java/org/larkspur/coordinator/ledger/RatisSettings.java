@@ -53,8 +53,8 @@ final class RatisSettings {
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
         // These entries record the commit index, and would double the number of syncs.
         Log.setLogMetadataEnabled(properties, false);
-        // A crash can tear the last entry. If more than that is gone, the mark shows it.
-        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+        // Otherwise Ratis cuts the log wherever a read fails. StartupCheck has already cut an entry that a crash tore.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
         // The leader term makes writers wait well before Ratis would turn them away.
         Write.setElementLimit(properties, 65_536);
         Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));

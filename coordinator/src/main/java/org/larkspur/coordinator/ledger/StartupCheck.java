@@ -243,6 +243,7 @@ final class StartupCheck {
         }
         // Ratis finds a segment by its name, which a crash may have left untrue.
         for (LogSegment segment : stored.continuing()) {
+            cutAfterSoundEntries(segment);
             boolean isLast = segment == stored.continuing().getLast();
             Path named = folder.log().resolve(isLast ? segment.openName() : segment.closedName());
             if (!named.equals(segment.file()) && !(isLast && segment.whole())) {
@@ -253,6 +254,15 @@ final class StartupCheck {
             FileUtils.deleteFully(replaced);
         }
         FileUtils.deleteFully(folder.transfers());
+    }
+
+    /** What follows is padding or a torn entry, or else {@link #mayHaveLostEntries} has seen to it that a copy is kept. */
+    private static void cutAfterSoundEntries(LogSegment segment) throws IOException {
+        if (Files.size(segment.file()) > segment.soundBytes()) {
+            try (FileChannel file = FileChannel.open(segment.file(), WRITE)) {
+                file.truncate(segment.soundBytes()).force(true);
+            }
+        }
     }
 
     /**

@@ -27,7 +27,7 @@ final class ModelReplica {
                 long entryTerm = log.get(index).term();
                 boolean opensTerm = index == 0 || log.get(index - 1).term() != entryTerm;
                 if (opensTerm || index % 4 == 0) {
-                    segments.add(new LogSegment(Path.of("log_" + index), index, new ArrayList<>(), true));
+                    segments.add(new LogSegment(Path.of("log_" + index), index, new ArrayList<>(), 0, true));
                 }
                 segments.getLast().entries().add(LedgerFiles.entry(entryTerm, index, opensTerm));
             }

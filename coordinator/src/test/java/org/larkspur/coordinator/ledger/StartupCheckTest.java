@@ -12,7 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -187,6 +195,50 @@ class StartupCheckTest {
         Folders.flipByte(list, Files.size(list) - 1);
         assertThat(check(2, 14)).containsExactly("log_11-14");
         assertThat(list).doesNotExist();
+    }
+
+    /** Ratis cannot tell a failed read from a bad entry, so a bad entry stands for both. */
+    @Test
+    void ratisCutsNothingThatItFailsToRead() throws IOException {
+        Path segment = Files.move(files.segment(2, 11, 20, false), folder.log().resolve("log_inprogress_11"));
+        check(2, 20);
+        Folders.flipByte(segment, Files.size(segment) - 1);
+        byte[] unread = Files.readAllBytes(segment);
+
+        assertThatThrownBy(this::lastIndexThatRatisReads).isInstanceOf(IOException.class);
+        assertThat(segment).hasBinaryContent(unread);
+    }
+
+    @Test
+    void aTornEntryIsCutBeforeRatisReadsTheLog() throws IOException {
+        Path segment = Files.move(files.segment(2, 11, 20, false), folder.log().resolve("log_inprogress_11"));
+        Folders.flipByte(segment, Files.size(segment) - 1);
+
+        check(2, 19);
+
+        assertThat(LogSegment.readAll(folder.log())).allMatch(LogSegment::whole);
+        assertThat(lastIndexThatRatisReads()).isEqualTo(19);
+    }
+
+    private long lastIndexThatRatisReads() throws IOException {
+        RaftProperties settings = RatisSettings.of(
+                new LedgerConfig(CREDENTIALS, state, state, NOWHERE, peers, Retention.STANDARD), folder.root());
+        try (RaftStorage storage = RaftStorage.newBuilder()
+                .setDirectory(folder.group().toFile())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStorageFreeSpaceMin(RaftServerConfigKeys.storageFreeSpaceMin(settings))
+                .setLogCorruptionPolicy(RaftServerConfigKeys.Log.corruptionPolicy(settings))
+                .build()) {
+            storage.initialize();
+            try (RaftLog log = SegmentedRaftLog.newBuilder()
+                    .setMemberId(RaftGroupMemberId.valueOf(RaftPeerId.valueOf("coordinator-1"), RaftGroupId.randomId()))
+                    .setStorage(storage)
+                    .setProperties(settings)
+                    .build()) {
+                log.open(10, _ -> {});
+                return log.getLastEntryTermIndex().getIndex();
+            }
+        }
     }
 
     private void assertSetAside() throws IOException {
