@@ -506,6 +506,13 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1253](1253-a-missing-cell-ended-a-proof.md) | A missing cell ended a proof (R7) |
 | [1270](1270-a-leader-paused-by-its-collector.md) | A leader paused by its collector |
 | [1271](1271-a-second-reading-of-changed-tests.md) | A second reading of the tests changed in 1051 and 1242 |
+| [1300](1300-an-unfinished-job-that-one-ledger-knows.md) | L1: an unfinished job that only one ledger knows |
+| [1301](1301-a-job-that-no-ledger-has-in-full.md) | L1: a job that no ledger has in full |
+| [1302](1302-what-the-comparison-cannot-reach.md) | L1: what the comparison of ledgers cannot reach |
+| [1303](1303-no-job-displaces-another.md) | L3: no job displaces another |
+| [1304](1304-a-port-that-outlived-its-node.md) | A port that outlived its node in tests |
+| [1305](1305-a-failed-read-that-cut-the-log.md) | A failed read that cut the log |
+| [1306](1306-a-request-that-could-not-be-read.md) | A request that could not be read for a moment |
 | [1320](1320-a-new-dataset-that-no-leader-knew.md) | A new dataset of which no leader knew |
 | [1321](1321-a-damaged-list-of-versions.md) | A flipped bit in a site's list of versions |
 | [1322](1322-the-anchor-of-an-unlisted-site.md) | A site lost its anchor while it was not listed |
@@ -514,3 +521,5 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1325](1325-a-store-made-without-the-log.md) | A replaced site went back to its first data |
 | [1326](1326-a-rebuild-by-the-earlier-rules.md) | A rebuild by the earlier release's rules |
 | [1327](1327-levels-that-were-lost-in-silence.md) | Levels that were lost in silence |
+| [1328](1328-folders-that-lost-their-files.md) | Folders that lost their files passed for a confirmation |
+| [1329](1329-a-failed-publication-that-took-effect.md) | A publication that failed took effect at the next start |
