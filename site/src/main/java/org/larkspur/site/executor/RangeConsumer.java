@@ -73,6 +73,11 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
         return program.flopsPerRow() + group.flopsPerRow();
     }
 
+    @Override
+    public boolean checksEarlierSteps() {
+        return true;
+    }
+
     /** The first accumulator to finish becomes the total, which so needs no memory of its own. */
     @Override
     public long bytesPerAccumulator() {

@@ -22,6 +22,7 @@ public final class KeptValues {
     private volatile Drafts latest;
     private volatile boolean closed;
     private volatile boolean rebuilding;
+    private volatile boolean onlyLightPasses = true;
     private volatile Object leader = new Object();
 
     /** What the attempt holds once so many steps have ended. */
@@ -77,6 +78,15 @@ public final class KeptValues {
 
     public void setRebuilding(boolean valueWasGone) {
         rebuilding = valueWasGone;
+    }
+
+    /** By this the scan tells a short job's rebuild, or its check of ranges, from a long one's. */
+    public boolean hadOnlyLightPasses() {
+        return onlyLightPasses;
+    }
+
+    public void noteCostlierPass() {
+        onlyLightPasses = false;
     }
 
     /** Whether its latest step has ended. */

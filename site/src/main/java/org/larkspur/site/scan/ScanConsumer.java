@@ -12,6 +12,11 @@ public interface ScanConsumer {
         return false;
     }
 
+    /** Whether it only checks what the job's earlier steps have found. */
+    default boolean checksEarlierSteps() {
+        return false;
+    }
+
     /** The memory that one accumulator holds, by which consumers wait their turn. */
     long bytesPerAccumulator();
 

@@ -78,10 +78,15 @@ final class ScanTask {
         derivedTable = consumer.derivedTable();
         footprint.addAll(consumer.footprint());
         filters.map(RowProgram::footprint).ifPresent(footprint::addAll);
-        circularScan = new CircularScan.Name(
-                cohort.unfiltered(),
-                ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),
-                ServiceClass.isUrgent(request, flopsPerRow, readFlops));
+        if (ServiceClass.isLight(request, consumer, flopsPerRow, readFlops)) {
+            circularScan = new CircularScan.Name(cohort.unfiltered(), ServiceClass.LIGHT, true);
+        } else {
+            request.kept().noteCostlierPass();
+            circularScan = new CircularScan.Name(
+                    cohort.unfiltered(),
+                    ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),
+                    ServiceClass.isUrgent(request, flopsPerRow, readFlops));
+        }
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         sharedBytes =

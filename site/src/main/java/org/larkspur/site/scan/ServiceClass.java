@@ -1,12 +1,15 @@
 package org.larkspur.site.scan;
 
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.site.memory.KeptValues;
 
 /**
  * Consumers that share their passes. Each class has a circular scan of its own and a share of the threads' time,
  * so a consumer never waits for a pass that far costlier ones have slowed down ({@code journal/0240}).
  */
 public enum ServiceClass {
+    /** Next to nothing beside reading the rows, for a job that has not yet made many round trips. See {@link #isLight}. */
+    LIGHT(4),
     /** A few vectors, for a job that has not yet made many round trips. */
     SHORT(48),
     /** A few vectors, for a job that goes on asking. */
@@ -22,6 +25,7 @@ public enum ServiceClass {
     private static final int STEPS_OF_A_SHORT_JOB = 20;
     private static final int MOST_STEPS_COUNTED = 4;
     private static final int MOST_READS_IF_URGENT = 16;
+    private static final int LIGHT_STEPS_IN_A_READ = 16;
 
     private final int mostReadsPerPass;
 
@@ -36,7 +40,9 @@ public enum ServiceClass {
 
     /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
     int weight(boolean urgent) {
-        if (urgent) {
+        if (this == LIGHT) {
+            return 128;
+        } else if (urgent) {
             return 16;
         }
         return this == SHORT ? 4 : 1;
@@ -60,9 +66,24 @@ public enum ServiceClass {
                 || of(Math.min(steps + 1, MOST_STEPS_COUNTED) * flopsPerRow, readFlops, steps) == SHORT;
     }
 
+    /**
+     * A pass that goes over earlier steps again, to rebuild a value or to check ranges, costs as much as several of them. It
+     * is judged by those steps, or a short job would end among the long ones.
+     */
+    static boolean isLight(Request request, ScanConsumer consumer, long flopsPerRow, long readFlops) {
+        KeptValues job = request.kept();
+        if (job.steps() >= STEPS_OF_A_SHORT_JOB) {
+            return false;
+        }
+        return flopsPerRow <= readFlops / LIGHT_STEPS_IN_A_READ
+                || ((job.isRebuilding() || consumer.checksEarlierSteps())
+                        && job.hadOnlyLightPasses()
+                        && of(flopsPerRow, readFlops, job.steps()) != HEAVY);
+    }
+
     /** Whether the next step of a job that has made so many can be of this class. */
     boolean isOpenTo(long earlierSteps) {
-        return this != (earlierSteps < STEPS_OF_A_SHORT_JOB ? ITERATING : SHORT);
+        return earlierSteps < STEPS_OF_A_SHORT_JOB ? this != ITERATING : this != LIGHT && this != SHORT;
     }
 
     /** Where the rows are taken to be in memory. */
