@@ -13,12 +13,23 @@ final class AbsentJobs {
     /** Ample for a slower site's pass, a round trip and the coordinator's work on the replies. */
     static final long BACK_WITHIN = Duration.ofSeconds(10).toNanos();
 
-    private record LastPass(long ended, boolean urgent) {}
+    private record LastPass(long ended, boolean urgent, boolean light) {}
 
     private final Map<KeptValues, LastPass> lastPassEnded = new IdentityHashMap<>();
 
     void passEnded(KeptValues attempt, boolean urgent, long now) {
-        lastPassEnded.put(attempt, new LastPass(now, urgent));
+        lastPassEnded.put(attempt, new LastPass(now, urgent, false));
+    }
+
+    void lightPassEnded(KeptValues attempt, long now) {
+        lastPassEnded.put(attempt, new LastPass(now, true, true));
+    }
+
+    /** Whether the last pass of any was {@link ServiceClass#LIGHT}, and its next may be so too. */
+    boolean anyIsLight(long now) {
+        forgetOld(now);
+        return lastPassEnded.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().light() && mayComeTo(ServiceClass.LIGHT, entry.getKey()));
     }
 
     /**
@@ -26,13 +37,21 @@ final class AbsentJobs {
      * for jobs that are no longer urgent.
      */
     int count(ServiceClass service, boolean urgent, long now) {
+        forgetOld(now);
+        return (int) lastPassEnded.keySet().stream()
+                .filter(attempt -> mayComeTo(service, attempt))
+                .filter(attempt -> !urgent || lastPassEnded.get(attempt).urgent())
+                .count();
+    }
+
+    private static boolean mayComeTo(ServiceClass service, KeptValues attempt) {
+        return attempt.isBetweenSteps() && service.isOpenTo(attempt.steps());
+    }
+
+    private void forgetOld(long now) {
         lastPassEnded
                 .entrySet()
                 .removeIf(entry ->
                         entry.getKey().closed() || now - entry.getValue().ended() >= BACK_WITHIN);
-        return (int) lastPassEnded.keySet().stream()
-                .filter(attempt -> attempt.isBetweenSteps() && service.isOpenTo(attempt.steps()))
-                .filter(attempt -> !urgent || lastPassEnded.get(attempt).urgent())
-                .count();
     }
 }

@@ -27,6 +27,7 @@ final class BlockWorker implements AutoCloseable {
     private List<ScanTask.Slot> arranged = List.of();
 
     private boolean showsRate;
+    private long lastCopyNanos;
 
     /** The consumers that have the same {@link ScanConsumer#derivedTable}, or none, by cohort. */
     private record Section(List<Group> groups, List<TableStacks> stacks) {}
@@ -54,7 +55,13 @@ final class BlockWorker implements AutoCloseable {
             active.forEach(slot -> slot.task().fail(e));
             forgetConsumers();
         }
+        lastCopyNanos = cache.copyNanos();
         return cache.endBlock(meter);
+    }
+
+    /** How long the last block took to read, with any wait for the disk. */
+    long lastCopyNanos() {
+        return lastCopyNanos;
     }
 
     /** Lets go of the last consumers, whose memory is given back when their passes end. */

@@ -17,7 +17,7 @@ import org.larkspur.site.memory.CohortName;
  */
 final class CircularScan {
     /** A job that ends, or stays away, wakes nobody. So a paused thread looks again after this long. */
-    private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
+    static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
 
     private static final int READS_PER_ABSENT_JOB = 3;
 

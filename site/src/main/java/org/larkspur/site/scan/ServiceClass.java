@@ -25,7 +25,7 @@ public enum ServiceClass {
     private static final int STEPS_OF_A_SHORT_JOB = 20;
     private static final int MOST_STEPS_COUNTED = 4;
     private static final int MOST_READS_IF_URGENT = 16;
-    private static final int LIGHT_STEPS_IN_A_READ = 16;
+    private static final int LIGHT_STEPS_IN_A_READ = 32;
 
     private final int mostReadsPerPass;
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
@@ -37,6 +38,7 @@ public final class SharedScan implements Scan {
     private final ScanMeter meter = new ScanMeter();
     private final DiskWatch disks;
     private final CohortCache cohorts;
+    private final List<CoreBackoff> backoffs;
     private final List<Thread> threads;
     private boolean closed;
     /** The threads that have a block to scan, and no room to hold it. */
@@ -51,6 +53,7 @@ public final class SharedScan implements Scan {
         disks = memory.diskWatch();
         buffers = new ReadBuffers(threadCount);
         cohorts = new CohortCache(memory.budget());
+        backoffs = Stream.generate(CoreBackoff::new).limit(threadCount).toList();
         threads = IntStream.range(0, threadCount)
                 .mapToObj(index -> FatalErrors.essential("scan-" + index).unstarted(() -> work(index)))
                 .toList();
@@ -186,11 +189,14 @@ public final class SharedScan implements Scan {
                 long now = System.nanoTime();
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
+                boolean lightJobIsAway = absentJobs.anyIsLight(now);
                 for (CircularScan circularScan : circularScans) {
                     int absent = absentFrom(circularScan, now);
-                    long pauseLeft = circularScan.pauseLeft(thread, absent, now);
+                    long pauseLeft = Math.max(
+                            circularScan.pauseLeft(thread, absent, now),
+                            backoffs.get(thread).restLeft(circularScan.name().service(), lightJobIsAway, now));
                     if (pauseLeft > 0) {
-                        pause = Math.min(pause, pauseLeft);
+                        pause = Math.min(pause, Math.min(pauseLeft, CircularScan.LONGEST_PAUSE));
                     } else if (circularScan.hasFreeSlots() && (next == null || circularScan.served() < next.served())) {
                         next = circularScan;
                     }
@@ -311,17 +317,25 @@ public final class SharedScan implements Scan {
 
     private void scan(BlockWorker worker, int thread, Turn turn) {
         long start = System.nanoTime();
+        long ranBefore = CoreBackoff.timeOnCore();
         long bytes = worker.sweep(turn.block(), turn.slots());
         long now = System.nanoTime();
+        long waited = now - start - (CoreBackoff.timeOnCore() - ranBefore) - worker.lastCopyNanos();
+        ServiceClass service = turn.circularScan().name().service();
         // The usual rate, since this block may have been slow for a reason that has passed.
         long read = Math.min(now - start, (long) (1e9 * bytes / meter.bytesPerSecond()));
         lock.lock();
         try {
             turn.circularScan().charge(turn, thread, start, now, read);
+            backoffs.get(thread).blockEnded(service, waited, now);
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
-                    absentJobs.passEnded(task.request.kept(), task.circularScan.urgent(), now);
+                    if (service == ServiceClass.LIGHT) {
+                        absentJobs.lightPassEnded(task.request.kept(), now);
+                    } else {
+                        absentJobs.passEnded(task.request.kept(), task.circularScan.urgent(), now);
+                    }
                     ended.add(task);
                     changed.signal();
                 }
