@@ -41,7 +41,7 @@ public enum ServiceClass {
     /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
     int weight(boolean urgent) {
         if (this == LIGHT) {
-            return 128;
+            return 256;
         } else if (urgent) {
             return 16;
         }
@@ -67,15 +67,16 @@ public enum ServiceClass {
     }
 
     /**
-     * A pass that goes over earlier steps again, to rebuild a value or to check ranges, costs as much as several of them. It
-     * is judged by those steps, or a short job would end among the long ones.
+     * A first step may cost twice as much as the others, since it also asks what its columns are like. A pass that goes over
+     * earlier steps again, to rebuild a value or to check ranges, is judged by those steps. Otherwise a short job would begin or
+     * end among the long ones.
      */
     static boolean isLight(Request request, ScanConsumer consumer, long flopsPerRow, long readFlops) {
         KeptValues job = request.kept();
         if (job.steps() >= STEPS_OF_A_SHORT_JOB) {
             return false;
         }
-        return flopsPerRow <= readFlops / LIGHT_STEPS_IN_A_READ
+        return flopsPerRow <= (job.steps() == 0 ? 2 : 1) * readFlops / LIGHT_STEPS_IN_A_READ
                 || ((job.isRebuilding() || consumer.checksEarlierSteps())
                         && job.hadOnlyLightPasses()
                         && of(flopsPerRow, readFlops, job.steps()) != HEAVY);
