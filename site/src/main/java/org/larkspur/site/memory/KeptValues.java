@@ -22,7 +22,7 @@ public final class KeptValues {
     private volatile Drafts latest;
     private volatile boolean closed;
     private volatile boolean rebuilding;
-    private volatile boolean onlyLightPasses = true;
+    private volatile boolean onlyTinyPasses = true;
     private volatile Object leader = new Object();
 
     /** What the attempt holds once so many steps have ended. */
@@ -81,12 +81,12 @@ public final class KeptValues {
     }
 
     /** By this the scan tells a short job's rebuild, or its check of ranges, from a long one's. */
-    public boolean hadOnlyLightPasses() {
-        return onlyLightPasses;
+    public boolean hadOnlyTinyPasses() {
+        return onlyTinyPasses;
     }
 
     public void noteCostlierPass() {
-        onlyLightPasses = false;
+        onlyTinyPasses = false;
     }
 
     /** Whether its latest step has ended. */

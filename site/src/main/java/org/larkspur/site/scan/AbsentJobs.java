@@ -13,7 +13,7 @@ final class AbsentJobs {
     /** Ample for a slower site's pass, a round trip and the coordinator's work on the replies. */
     static final long BACK_WITHIN = Duration.ofSeconds(10).toNanos();
 
-    private record LastPass(long ended, boolean urgent, boolean light) {}
+    private record LastPass(long ended, boolean urgent, boolean tiny) {}
 
     private final Map<KeptValues, LastPass> lastPassEnded = new IdentityHashMap<>();
 
@@ -21,15 +21,15 @@ final class AbsentJobs {
         lastPassEnded.put(attempt, new LastPass(now, urgent, false));
     }
 
-    void lightPassEnded(KeptValues attempt, long now) {
+    void tinyPassEnded(KeptValues attempt, long now) {
         lastPassEnded.put(attempt, new LastPass(now, true, true));
     }
 
-    /** Whether the last pass of any was {@link ServiceClass#LIGHT}, and its next may be so too. */
-    boolean anyIsLight(long now) {
+    /** Whether the last pass of any was {@link ServiceClass#TINY}, and its next may be so too. */
+    boolean anyIsTiny(long now) {
         forgetOld(now);
         return lastPassEnded.entrySet().stream()
-                .anyMatch(entry -> entry.getValue().light() && mayComeTo(ServiceClass.LIGHT, entry.getKey()));
+                .anyMatch(entry -> entry.getValue().tiny() && mayComeTo(ServiceClass.TINY, entry.getKey()));
     }
 
     /**

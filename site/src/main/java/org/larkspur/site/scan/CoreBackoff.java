@@ -5,9 +5,10 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 
 /**
- * Keeps one scan thread from costlier passes for a while, if it had to wait for a core and a light job is away. That job
- * may be waiting for another process on the same cores, such as a larger site, where no weight of this scan reaches. On
- * cores of its own a thread hardly waits, and so hardly rests. Times are in nanoseconds.
+ * Keeps one scan thread from costlier passes for a while, if it had to wait for a core and a job with {@link
+ * ServiceClass#TINY} passes is away. That job may be waiting for another process on the same cores, such as a larger site,
+ * where no weight of this scan reaches. On cores of its own a thread hardly waits, and so hardly rests. Times are in
+ * nanoseconds.
  */
 final class CoreBackoff {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -27,14 +28,14 @@ final class CoreBackoff {
 
     /** @param waited the part of the block's time in which the thread neither ran nor read */
     void blockEnded(ServiceClass service, long waited, long now) {
-        if (service != ServiceClass.LIGHT) {
+        if (service != ServiceClass.TINY) {
             began = now;
             rest = Math.clamp(REST_PER_WAIT * waited, 0, LONGEST_REST);
         }
     }
 
     /** Zero if the thread may take a block of that class. */
-    long restLeft(ServiceClass service, boolean lightJobIsAway, long now) {
-        return service == ServiceClass.LIGHT || !lightJobIsAway ? 0 : Math.clamp(rest - (now - began), 0, rest);
+    long restLeft(ServiceClass service, boolean tinyJobIsAway, long now) {
+        return service == ServiceClass.TINY || !tinyJobIsAway ? 0 : Math.clamp(rest - (now - began), 0, rest);
     }
 }

@@ -78,8 +78,8 @@ final class ScanTask {
         derivedTable = consumer.derivedTable();
         footprint.addAll(consumer.footprint());
         filters.map(RowProgram::footprint).ifPresent(footprint::addAll);
-        if (ServiceClass.isLight(request, consumer, flopsPerRow, readFlops)) {
-            circularScan = new CircularScan.Name(cohort.unfiltered(), ServiceClass.LIGHT, true);
+        if (ServiceClass.isTiny(request, consumer, flopsPerRow, readFlops)) {
+            circularScan = new CircularScan.Name(cohort.unfiltered(), ServiceClass.TINY, true);
         } else {
             request.kept().noteCostlierPass();
             circularScan = new CircularScan.Name(

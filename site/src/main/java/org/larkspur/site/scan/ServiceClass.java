@@ -8,8 +8,8 @@ import org.larkspur.site.memory.KeptValues;
  * so a consumer never waits for a pass that far costlier ones have slowed down ({@code journal/0240}).
  */
 public enum ServiceClass {
-    /** Next to nothing beside reading the rows, for a job that has not yet made many round trips. See {@link #isLight}. */
-    LIGHT(4),
+    /** Next to nothing beside reading the rows, for a job that has not yet made many round trips. See {@link #isTiny}. */
+    TINY(4),
     /** A few vectors, for a job that has not yet made many round trips. */
     SHORT(48),
     /** A few vectors, for a job that goes on asking. */
@@ -25,7 +25,7 @@ public enum ServiceClass {
     private static final int STEPS_OF_A_SHORT_JOB = 20;
     private static final int MOST_STEPS_COUNTED = 4;
     private static final int MOST_READS_IF_URGENT = 16;
-    private static final int LIGHT_STEPS_IN_A_READ = 32;
+    private static final int TINY_STEPS_IN_A_READ = 32;
 
     private final int mostReadsPerPass;
 
@@ -40,7 +40,7 @@ public enum ServiceClass {
 
     /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
     int weight(boolean urgent) {
-        if (this == LIGHT) {
+        if (this == TINY) {
             return 256;
         } else if (urgent) {
             return 16;
@@ -71,20 +71,20 @@ public enum ServiceClass {
      * earlier steps again, to rebuild a value or to check ranges, is judged by those steps. Otherwise a short job would begin or
      * end among the long ones.
      */
-    static boolean isLight(Request request, ScanConsumer consumer, long flopsPerRow, long readFlops) {
+    static boolean isTiny(Request request, ScanConsumer consumer, long flopsPerRow, long readFlops) {
         KeptValues job = request.kept();
         if (job.steps() >= STEPS_OF_A_SHORT_JOB) {
             return false;
         }
-        return flopsPerRow <= (job.steps() == 0 ? 2 : 1) * readFlops / LIGHT_STEPS_IN_A_READ
+        return flopsPerRow <= (job.steps() == 0 ? 2 : 1) * readFlops / TINY_STEPS_IN_A_READ
                 || ((job.isRebuilding() || consumer.checksEarlierSteps())
-                        && job.hadOnlyLightPasses()
+                        && job.hadOnlyTinyPasses()
                         && of(flopsPerRow, readFlops, job.steps()) != HEAVY);
     }
 
     /** Whether the next step of a job that has made so many can be of this class. */
     boolean isOpenTo(long earlierSteps) {
-        return earlierSteps < STEPS_OF_A_SHORT_JOB ? this != ITERATING : this != LIGHT && this != SHORT;
+        return earlierSteps < STEPS_OF_A_SHORT_JOB ? this != ITERATING : this != TINY && this != SHORT;
     }
 
     /** Where the rows are taken to be in memory. */

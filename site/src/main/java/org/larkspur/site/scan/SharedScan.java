@@ -189,12 +189,12 @@ public final class SharedScan implements Scan {
                 long now = System.nanoTime();
                 long pause = Long.MAX_VALUE;
                 CircularScan next = null;
-                boolean lightJobIsAway = absentJobs.anyIsLight(now);
+                boolean tinyJobIsAway = absentJobs.anyIsTiny(now);
                 for (CircularScan circularScan : circularScans) {
                     int absent = absentFrom(circularScan, now);
                     long pauseLeft = Math.max(
                             circularScan.pauseLeft(thread, absent, now),
-                            backoffs.get(thread).restLeft(circularScan.name().service(), lightJobIsAway, now));
+                            backoffs.get(thread).restLeft(circularScan.name().service(), tinyJobIsAway, now));
                     if (pauseLeft > 0) {
                         pause = Math.min(pause, Math.min(pauseLeft, CircularScan.LONGEST_PAUSE));
                     } else if (circularScan.hasFreeSlots() && (next == null || circularScan.served() < next.served())) {
@@ -331,8 +331,8 @@ public final class SharedScan implements Scan {
             for (ScanTask.Slot slot : turn.slots()) {
                 ScanTask task = slot.task();
                 if (task.release(slot)) {
-                    if (service == ServiceClass.LIGHT) {
-                        absentJobs.lightPassEnded(task.request.kept(), now);
+                    if (service == ServiceClass.TINY) {
+                        absentJobs.tinyPassEnded(task.request.kept(), now);
                     } else {
                         absentJobs.passEnded(task.request.kept(), task.circularScan.urgent(), now);
                     }

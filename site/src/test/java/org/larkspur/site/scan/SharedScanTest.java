@@ -266,7 +266,9 @@ class SharedScanTest {
     private CircularScan passOf(Request request) {
         CohortName rows = request.nameOf(EVERYONE);
         Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
-        ScanTask task = new ScanTask(request, rows, everyone, new Counter(), 1, 100);
+        Counter fewVectors = new Counter();
+        fewVectors.flops = 10;
+        ScanTask task = new ScanTask(request, rows, everyone, fewVectors, 1, 100);
         CircularScan pass = new CircularScan(task.circularScan, 1, 0);
         pass.add(task);
         return pass;
