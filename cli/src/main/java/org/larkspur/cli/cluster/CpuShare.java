@@ -1,5 +1,6 @@
 package org.larkspur.cli.cluster;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -29,10 +30,24 @@ record CpuShare(int threads, int niceness) {
     /** @param shares each site's part of the datasets that it holds */
     static CpuShare of(String site, Map<String, Double> shares, int cores) {
         double load = shares.get(site) + OVERHEAD;
-        double largest = shares.values().stream().filter(share -> share < 1).reduce(0.0, Math::max) + OVERHEAD;
+        double largest = largestPart(shares) + OVERHEAD;
         return new CpuShare(
                 Math.clamp((long) Math.ceil(THREADS_PER_CORE * load * cores), 1, cores),
                 Math.clamp(Math.round(Math.log(COORDINATOR_WEIGHT * largest / load) / Math.log(NICE_STEP)), 0, NICEST));
+    }
+
+    /**
+     * A partner has few columns but all the rows, and a short job's work goes by the rows. It has no other site to keep pace
+     * with, so it gets no less than the largest of those that share a dataset.
+     */
+    static CpuShare ofPartner(String site, Map<String, Double> shares, int cores) {
+        Map<String, Double> raised = new HashMap<>(shares);
+        raised.merge(site, largestPart(shares), Math::max);
+        return of(site, raised, cores);
+    }
+
+    private static double largestPart(Map<String, Double> shares) {
+        return shares.values().stream().filter(share -> share < 1).reduce(0.0, Math::max);
     }
 
     /** The kernel takes one such change a tenth of a second from ordinary users, hence the tries. */

@@ -117,7 +117,10 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
     }
 
     CpuShare cpuShare(String site) {
-        return CpuShare.of(site, layout.shares(), Runtime.getRuntime().availableProcessors());
+        int cores = Runtime.getRuntime().availableProcessors();
+        return layout.partners().contains(site)
+                ? CpuShare.ofPartner(site, layout.shares(), cores)
+                : CpuShare.of(site, layout.shares(), cores);
     }
 
     URI api(String coordinator) {

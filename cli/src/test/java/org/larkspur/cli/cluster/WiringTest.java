@@ -73,6 +73,13 @@ class WiringTest {
     }
 
     @Test
+    void aPartnerWithFewColumnsGetsAsMuchAsTheLargestLender() {
+        Map<String, Double> shares = Map.of("large", 0.24, "narrow", 0.1, "wide", 1.0);
+        assertThat(CpuShare.ofPartner("narrow", shares, 8)).isEqualTo(new CpuShare(5, 5));
+        assertThat(CpuShare.ofPartner("wide", shares, 8)).isEqualTo(CpuShare.of("wide", shares, 8));
+    }
+
+    @Test
     void aClusterMovesWhenOneOfItsPortsIsTaken() throws IOException {
         Ports free = layout.ports().orFreeOnes();
         try (var _ = new ServerSocket(free.metrics("union"))) {
