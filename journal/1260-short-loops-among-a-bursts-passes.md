@@ -25,7 +25,9 @@ No wait for admission, or for memory at the coordinator, was seen to matter.
 | Up to 1/32, with the rest | the first outage's jobs took up to 50 s, and ended 19 s before the deadline. A first step missed the class, and waited 88 s |
 | With first steps, without the rest | they took up to 72 s, and the last had not ended 10 s before the deadline |
 | `4687b1a8`: all but the partner's share, unchanged test | **failed**, with 7 violations. The first outage's jobs took up to 47 s, and ended 21 s early. In the second, the partner's loops took up to 110 s: cause 4 |
-RESULT
+| `b22f31ae`: everything, unchanged test | **passed**. In the two outages the loops that count took up to 30 and 31 s, and the last ended 37 and 51 s early. One that came just too late to count took 34 s |
+
+A job may have as little as 60 s, so that is a margin of about two, in one run. The first outage had been 16 s closer in the run before. H12 stays listed until the pass is repeated.
 
 **Tests.** `TinyPassesTest`, and one in `WiringTest`. They show the rules and not the deadline. The passes that `SharedScanTest` builds now cost 10 operations and not 1, so that they stay in the classes that it tests.
 
