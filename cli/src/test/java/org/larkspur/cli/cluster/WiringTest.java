@@ -80,6 +80,23 @@ class WiringTest {
     }
 
     @Test
+    void onlyThePartnersOfAClusterAreRaised() {
+        ClusterLayout joined = new ClusterLayout(
+                "--rows 1",
+                new TreeMap<>(Map.of("bank", 0.75, "union", 0.1, "bureau", 0.1)),
+                List.of("bureau"),
+                COORDINATORS,
+                new TreeMap<>(),
+                "secret",
+                ClusterSettings.STAND_IN,
+                20_000,
+                Set.of());
+        Wiring wired = new Wiring(new RunFolder(Path.of("run")), joined);
+
+        assertThat(wired.cpuShare("bureau")).isEqualTo(wired.cpuShare("bank")).isNotEqualTo(wired.cpuShare("union"));
+    }
+
+    @Test
     void aClusterMovesWhenOneOfItsPortsIsTaken() throws IOException {
         Ports free = layout.ports().orFreeOnes();
         try (var _ = new ServerSocket(free.metrics("union"))) {

@@ -21,6 +21,8 @@ final class CircularScan {
 
     private static final int READS_PER_ABSENT_JOB = 3;
 
+    private static final int TINY_TIME_PER_OTHERS_TIME = 8;
+
     /** More than the costliest block usually takes. Delays beyond this are not made up. */
     private static final long MOST_LATENESS = Duration.ofMillis(500).toNanos();
 
@@ -35,6 +37,7 @@ final class CircularScan {
 
     private int next;
     private long served;
+    private int weight;
 
     /** @param urgent see {@link ServiceClass#isUrgent}. Such consumers have passes of their own */
     record Name(CohortName rows, ServiceClass service, boolean urgent) {}
@@ -53,6 +56,7 @@ final class CircularScan {
     CircularScan(Name name, int threads, long served) {
         this.name = name;
         this.served = served;
+        this.weight = name.service.weight(name.urgent);
         this.lastTurns = new LastTurn[threads];
     }
 
@@ -69,6 +73,20 @@ final class CircularScan {
     long catchUp(long virtualTime) {
         served = Math.max(served, virtualTime);
         return served;
+    }
+
+    /**
+     * Tiny passes outweigh all the others together, however many those are. A fixed weight that did so in a burst would let
+     * a stream of tiny jobs all but stop a lone long one.
+     */
+    void weighAgainst(List<CircularScan> all) {
+        if (name.service == ServiceClass.TINY) {
+            int others = all.stream()
+                    .filter(other -> other.name.service != ServiceClass.TINY)
+                    .mapToInt(other -> other.weight)
+                    .sum();
+            weight = Math.max(name.service.weight(name.urgent), TINY_TIME_PER_OTHERS_TIME * others);
+        }
     }
 
     boolean isEmpty() {
@@ -153,7 +171,7 @@ final class CircularScan {
 
     /** The thread has worked on a turn between two times, and spent so long of that on reading. */
     void charge(Turn turn, int thread, long began, long ended, long read) {
-        served += (ended - began) / name.service.weight(name.urgent);
+        served += (ended - began) / weight;
         lastTurns[thread] = new LastTurn(began, ended, read, turn.lateness);
     }
 }

@@ -40,9 +40,7 @@ public enum ServiceClass {
 
     /** Its share of the threads' time when others compete. A job leaves the first class soon, so none starves for it. */
     int weight(boolean urgent) {
-        if (this == TINY) {
-            return 256;
-        } else if (urgent) {
+        if (urgent) {
             return 16;
         }
         return this == SHORT ? 4 : 1;

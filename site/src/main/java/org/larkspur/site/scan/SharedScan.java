@@ -326,6 +326,7 @@ public final class SharedScan implements Scan {
         long read = Math.min(now - start, (long) (1e9 * bytes / meter.bytesPerSecond()));
         lock.lock();
         try {
+            turn.circularScan().weighAgainst(circularScans);
             turn.circularScan().charge(turn, thread, start, now, read);
             backoffs.get(thread).blockEnded(service, waited, now);
             for (ScanTask.Slot slot : turn.slots()) {

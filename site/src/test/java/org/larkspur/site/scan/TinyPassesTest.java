@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.site.scan.Lender.ATTEMPT;
 import static org.larkspur.site.scan.Lender.EVERYONE;
 import static org.larkspur.site.scan.Lender.LOANS;
@@ -9,11 +10,19 @@ import static org.larkspur.site.scan.Lender.table;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.gate.Rules;
@@ -36,7 +45,7 @@ class TinyPassesTest {
             MemoryTable.snapshot("v", Map.of(LOANS, table(4 * Table.BLOCK_ROWS, 1, (row, _) -> row)));
     private RowMemory memory;
 
-    private record Cost(long flopsPerRow, boolean checksEarlierSteps) implements ScanConsumer {
+    private record Cost(long flopsPerRow, boolean checksEarlierSteps, Visitor visitor) implements ScanConsumer {
         @Override
         public long bytesPerAccumulator() {
             return 1;
@@ -44,7 +53,7 @@ class TinyPassesTest {
 
         @Override
         public Accumulator newAccumulator() {
-            return (Visitor) _ -> {};
+            return visitor;
         }
     }
 
@@ -80,14 +89,52 @@ class TinyPassesTest {
     }
 
     @Test
-    void aTinyPassOutweighsAllTheOthersTogetherAndHardlyWaitsForCompany() {
-        int others = 0;
-        for (ServiceClass service : ServiceClass.values()) {
-            others += service == ServiceClass.TINY ? 0 : service.weight(true) + service.weight(false);
+    void aTinyPassOutweighsABurstsOthersTogetherAndHardlyWaitsForCompany() {
+        List<CircularScan> burst = List.of(
+                scanOf(ServiceClass.SHORT, true),
+                scanOf(ServiceClass.WIDE, true),
+                scanOf(ServiceClass.HEAVY, true),
+                scanOf(ServiceClass.SHORT, false),
+                scanOf(ServiceClass.ITERATING, false));
+
+        assertThat(shareLeftByATinyPass(burst)).isBetween(0.1, 0.125);
+        assertThat(ServiceClass.TINY.mostReadsPerPass(true)).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aStreamOfTinyJobsLeavesALongLoopAsMuchAsUrgentOnesDo() {
+        assertThat(shareLeftByATinyPass(List.of(scanOf(ServiceClass.ITERATING, false))))
+                .isCloseTo(1.0 / 17, within(0.001));
+    }
+
+    /** Only a least time is asserted, so a slow machine cannot fail it. */
+    @Test
+    @Timeout(120)
+    void theScanRestsAfterASlowBlockWhileATinyJobIsAwayAndThenGoesOn() {
+        Duration wait = Duration.ofMillis(50);
+        List<Long> blocksBegan = new CopyOnWriteArrayList<>();
+        ScanConsumer.Visitor keptFromItsCore = tile -> {
+            if (tile.block() == blocksBegan.size()) {
+                blocksBegan.add(System.nanoTime());
+                if (tile.block() == 0) {
+                    new CompletableFuture<>()
+                            .completeOnTimeout(wait, wait.toMillis(), TimeUnit.MILLISECONDS)
+                            .join();
+                }
+            }
+        };
+        long forgotten = System.nanoTime() + AbsentJobs.BACK_WITHIN;
+        try (SharedScan scan = new SharedScan(1, memory)) {
+            Request tiny = request(new KeptValues(memory));
+            scan.submit(tiny, EVERYONE, new Cost(1, false, _ -> {})).join();
+            tiny.drafts().settle(Set.of(), Set.of());
+            scan.submit(request(new KeptValues(memory)), EVERYONE, new Cost(1 << 22, false, keptFromItsCore))
+                    .join();
         }
 
-        assertThat(ServiceClass.TINY.weight(true)).isGreaterThan(3 * others);
-        assertThat(ServiceClass.TINY.mostReadsPerPass(true)).isLessThanOrEqualTo(4);
+        assertThat(blocksBegan).hasSize(4);
+        assertThat(blocksBegan.get(1))
+                .isGreaterThanOrEqualTo(Math.min(forgotten, blocksBegan.get(0) + 5 * wait.toNanos()));
     }
 
     @Test
@@ -129,17 +176,41 @@ class TinyPassesTest {
         assertThat(absent.anyIsTiny(1)).isFalse();
     }
 
+    /** The others' part of 100,000 equal blocks, each of which goes to the scan that has had the least. */
+    private double shareLeftByATinyPass(List<CircularScan> others) {
+        CircularScan tiny = scanOf(ServiceClass.TINY, true);
+        List<CircularScan> all = Stream.concat(Stream.of(tiny), others.stream()).toList();
+        int blocks = 100_000;
+        int left = 0;
+        for (int block = 0; block < blocks; block++) {
+            CircularScan next = Collections.min(all, Comparator.comparingLong(CircularScan::served));
+            next.weighAgainst(all);
+            next.charge(new CircularScan.Turn(next, 0, List.of(), 0), 0, 0, 1_000_000, 0);
+            left += others.contains(next) ? 1 : 0;
+        }
+        return (double) left / blocks;
+    }
+
+    private CircularScan scanOf(ServiceClass service, boolean urgent) {
+        CohortName rows = request(new KeptValues(memory)).nameOf(EVERYONE);
+        return new CircularScan(new CircularScan.Name(rows, service, urgent), 1, 0);
+    }
+
+    private Request request(KeptValues job) {
+        return new Request(
+                ATTEMPT, new AnalystId("anyone"), snapshot, new Rules(THRESHOLD), job, job.newDrafts(), true);
+    }
+
     private CircularScan.Name step(KeptValues job, long flops) {
-        return passOf(job, new Cost(flops, false));
+        return passOf(job, new Cost(flops, false, _ -> {}));
     }
 
     private CircularScan.Name check(KeptValues job, long flops) {
-        return passOf(job, new Cost(flops, true));
+        return passOf(job, new Cost(flops, true, _ -> {}));
     }
 
     private CircularScan.Name passOf(KeptValues job, ScanConsumer consumer) {
-        Request request = new Request(
-                ATTEMPT, new AnalystId("anyone"), snapshot, new Rules(THRESHOLD), job, job.newDrafts(), true);
+        Request request = request(job);
         CohortName rows = request.nameOf(EVERYONE);
         Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
         ScanTask task = new ScanTask(request, rows, everyone, consumer, 1, READ);
