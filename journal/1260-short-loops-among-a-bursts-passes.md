@@ -13,7 +13,7 @@
 No wait for admission, or for memory at the coordinator, was seen to matter.
 
 **Fix.**
-- `ServiceClass.TINY` has a young job's steps of up to 1/32 of a read, or 1/16 for its first. It also has the rebuilds and checks of a job that has had no other passes, unless they are heavy. Its weight is 256, where urgent passes have 16.
+- `ServiceClass.TINY` has a young job's steps of up to 1/32 of a read, or 1/16 for its first. It also has the rebuilds and checks of a job that has had no other passes, unless they are heavy. Its weight is 256, where urgent passes have 16. [1261](1261-a-review-of-the-tiny-passes.md) replaced that weight, and repeated the run.
 - `CoreBackoff`: while such a job is away, a thread rests from costlier passes for eight times as long as it had to wait for a core, and at most 2 s.
 - `CpuShare.ofPartner` gives a partner no less than the largest lender.
 

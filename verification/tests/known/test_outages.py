@@ -1,4 +1,4 @@
-"""An outage, in real time."""
+"""An outage, in real time. It has passed twice since the cure in journal/1261, with little margin."""
 
 import subprocess
 import sys
