@@ -504,6 +504,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1251](1251-the-sign-of-a-zero-in-the-rows.md) | The sign of a zero in the rows (R7) |
 | [1252](1252-what-rests-on-a-whole-sum.md) | The spread about a whole sum, and a whole cell of a table (R7) |
 | [1253](1253-a-missing-cell-ended-a-proof.md) | A missing cell ended a proof (R7) |
+| [1260](1260-short-loops-among-a-bursts-passes.md) | Short loops among a burst's passes |
+| [1261](1261-a-review-of-the-tiny-passes.md) | A review of the tiny passes |
 | [1270](1270-a-leader-paused-by-its-collector.md) | A leader paused by its collector |
 | [1271](1271-a-second-reading-of-changed-tests.md) | A second reading of the tests changed in 1051 and 1242 |
 | [1300](1300-an-unfinished-job-that-one-ledger-knows.md) | L1: an unfinished job that only one ledger knows |
