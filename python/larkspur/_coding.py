@@ -63,6 +63,8 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
     for candidate in (name, short_names.get(name, name)):
         if candidate in rows:
             cells = rows[candidate]
+            if hasattr(getattr(cells, "type", None), "index_type"):
+                cells = cells.to_pylist()  # NumPy would put a level in each gap of Arrow's dictionaries
             if np.ma.isMaskedArray(cells):
                 return np.atleast_1d(np.array(cells.tolist(), dtype=object))
             # NumPy would turn a list of text and NaN into text alone.

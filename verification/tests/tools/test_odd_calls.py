@@ -1,6 +1,7 @@
 """Lawful calls that few analysts make: odd names, models without slopes, and models that change after their fit."""
 
 import json
+from types import SimpleNamespace
 
 import larkspur
 import numpy as np
@@ -266,6 +267,20 @@ def test_ones_own_rows_may_hold_bytes_or_be_any_frame_with_names(client):
     records = LOANS[Table.column_names].to_records(index=False)
     for rows in (LOANS.assign(home=LOANS.home.str.encode("utf-8")), Table(), records):
         assert_array_equal(model.predict(rows), model.predict(LOANS))
+
+
+def test_a_gap_in_one_of_arrows_dictionaries_is_a_missing_cell(client):
+    class Dictionary:
+        type = SimpleNamespace(index_type="int8")
+
+        def to_pylist(self):
+            return ["rent", None]
+
+        def __array__(self, *_, **__):
+            return np.array(["rent", "rent"], dtype=object)
+
+    model = Ridge(client=client).fit("loans", "claims", ["home"])
+    assert_array_equal(model.predict({"home": Dictionary()}), model.predict({"home": ["rent", None]}))
 
 
 def test_a_number_that_two_levels_would_give_is_refused_though_it_is_spelled_as_one(client):

@@ -1,9 +1,11 @@
 package org.larkspur.site.source;
 
 import com.fasterxml.jackson.core.io.NumberInput;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.larkspur.algebra.catalog.Column;
@@ -23,36 +25,71 @@ final class Decoders {
 
     private Decoders() {}
 
-    /** @param rare the values that count as {@link SchemaFile#OTHER} */
-    static FormatReader.Decoder of(Column column, Set<String> rare, ImportRules rules) {
+    /**
+     * @param rare the values that count as {@link SchemaFile#OTHER}
+     * @param stored the kind that the file gives the column
+     */
+    static FormatReader.Decoder of(Column column, Set<String> rare, Column.Kind stored, ImportRules rules) {
         return switch (column.kind()) {
             case NUMBER -> text -> checked(number(text), text, "a number");
             case BOOLEAN -> text -> checked(zeroOrOne(number(text)), text, "true or false");
             case DATE -> text -> checked(date(text), text, "a date such as 2024-01-31");
             case TEXT -> {
-                Map<String, Double> codes = new HashMap<>();
-                for (int code = 1; code <= column.levels().size(); code++) {
-                    codes.put(column.levels().get(code - 1).strip(), (double) code);
-                }
-                double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
-                if (rules == ImportRules.CURRENT) {
-                    // pandas stores whole numbers as floats once one of them is missing.
-                    Map.copyOf(codes).forEach((level, code) -> {
-                        if (WHOLE.matcher(level).matches()) {
-                            codes.putIfAbsent(level + ".0", code);
-                        }
-                    });
-                }
-                rare.forEach(value -> codes.putIfAbsent(value.strip(), other));
-                double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
-                yield text -> {
-                    double code = codes.getOrDefault(text, Double.NaN);
-                    return !Double.isNaN(code) || isMissing(text, Column.Kind.TEXT)
-                            ? code
-                            : required(unlisted, "one of the schema's levels");
-                };
+                FormatReader.Decoder bySpelling = bySpelling(column, rare, rules);
+                yield stored == Column.Kind.NUMBER && rules == ImportRules.CURRENT
+                        ? byValue(column, bySpelling)
+                        : bySpelling;
             }
         };
+    }
+
+    private static FormatReader.Decoder bySpelling(Column column, Set<String> rare, ImportRules rules) {
+        Map<String, Double> levels = codesOf(column);
+        Map<String, Double> codes = new HashMap<>(levels);
+        double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
+        rare.forEach(value -> codes.putIfAbsent(value.strip(), other));
+        // pandas writes whole numbers as floats once one of them is missing.
+        levels.forEach((level, code) -> {
+            if (rules == ImportRules.CURRENT && WHOLE.matcher(level).matches()) {
+                codes.putIfAbsent(level + ".0", code);
+            }
+        });
+        double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
+        return text -> {
+            double code = codes.getOrDefault(text, Double.NaN);
+            return !Double.isNaN(code) || isMissing(text, Column.Kind.TEXT)
+                    ? code
+                    : required(unlisted, "one of the schema's levels");
+        };
+    }
+
+    /** A stored number has no spelling of its own, so 2002 is the level 02002, and 7.00 the level 7. */
+    private static FormatReader.Decoder byValue(Column column, FormatReader.Decoder otherwise) {
+        Map<String, Double> levels = codesOf(column);
+        Map<BigDecimal, Double> codes = new HashMap<>();
+        levels.forEach((level, code) ->
+                exact(level).ifPresent(value -> codes.merge(value, code, (_, _) -> Double.NaN)));
+        return text -> {
+            Optional<Double> code =
+                    Optional.ofNullable(levels.get(text)).or(() -> exact(text).map(codes::get));
+            return code.isPresent() ? required(code.get(), "just one of the schema's levels") : otherwise.decode(text);
+        };
+    }
+
+    private static Map<String, Double> codesOf(Column column) {
+        Map<String, Double> codes = new HashMap<>();
+        for (int code = 1; code <= column.levels().size(); code++) {
+            codes.put(column.levels().get(code - 1).strip(), (double) code);
+        }
+        return codes;
+    }
+
+    private static Optional<BigDecimal> exact(String text) {
+        try {
+            return looksNumeric(text) ? Optional.of(new BigDecimal(text).stripTrailingZeros()) : Optional.empty();
+        } catch (NumberFormatException | ArithmeticException _) {
+            return Optional.empty();
+        }
     }
 
     /** The narrowest kind of column that could hold a cell that is not missing. */

@@ -109,12 +109,13 @@ final class ParquetReader extends FormatReader {
 
     /**
      * DuckDB reads a wider decimal than its own by inexact arithmetic, so 1.14 would exceed 1.14. The error is under half
-     * the step between numbers of 15 digits, so those can be had back.
+     * the step between numbers of 15 digits, so those can be had back. A larger whole number keeps its last digit.
      */
     private static String number(Stored column) {
         String nearest = "printf('%.15g', @)::DOUBLE";
         String number = column.wideDecimal
-                ? "CASE WHEN abs(" + nearest + " - @) <= 5e-16 * abs(@) THEN " + nearest + " ELSE @ END"
+                ? "CASE WHEN abs(@) < 1e15 AND abs(" + nearest + " - @) <= 5e-16 * abs(@) THEN " + nearest
+                        + " ELSE @ END"
                 : "@::DOUBLE";
         return number.replace("@", column.reference);
     }
@@ -143,8 +144,11 @@ final class ParquetReader extends FormatReader {
         String microseconds = column.type.endsWith("_NS")
                 ? "(epoch_ns(@) - (epoch_ns(@) % 1000 + 1000) % 1000) // 1000"
                 : "epoch_us(@)";
-        return ("CASE WHEN isinf(@) THEN @::VARCHAR::DOUBLE ELSE (" + microseconds + ")::DOUBLE / 86400e6 END")
-                .replace("@", column.reference + (column.type.equals("TIMESTAMPTZ_NS") ? "::TIMESTAMP_NS" : ""));
+        // That cast gives the machine's local time, so it may serve for nothing else.
+        String testable = column.type.equals("TIMESTAMPTZ_NS") ? "@::TIMESTAMP_NS" : "@";
+        return ("CASE WHEN isinf(" + testable + ") THEN @::VARCHAR::DOUBLE ELSE (" + microseconds
+                        + ")::DOUBLE / 86400e6 END")
+                .replace("@", column.reference);
     }
 
     @Override

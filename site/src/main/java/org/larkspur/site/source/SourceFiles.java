@@ -83,7 +83,11 @@ public final class SourceFiles {
             listed.addAll(column.levels());
             Set<String> levels = column.levels().stream().map(String::strip).collect(Collectors.toSet());
             listed.removeIf(value -> levels.contains(ParquetReader.unescaped(value.strip())));
-            return new FormatReader.Field(column.name(), column.kind(), listed, Decoders.of(column, rare, rules));
+            return new FormatReader.Field(
+                    column.name(),
+                    column.kind(),
+                    listed,
+                    Decoders.of(column, rare, reader.storedKind(column.name()), rules));
         }
     }
 

@@ -127,6 +127,48 @@ class SourceFilesTest {
         assertThat(read(csv("key,zip\n1,10002.0\n2,7.0"), zips)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @org.junit.jupiter.params.provider.CsvSource({"'DECIMAL(38, 9)', 2002", "BIGINT, 02002", "BIGINT, 2002.0"})
+    void aCodeThatIsStoredAsANumberHasTheLevelOfItsValue(String type, String level) throws Exception {
+        Path file = parquet("SELECT 1 AS key, 2002::" + type + " AS zip", "snappy");
+        assertThat(read(file, levels("zip", Set.of("*"), "7", level))).isEqualTo(Map.of(1L, List.of(2.0)));
+        assertThatThrownBy(() -> read(file, levels("zip", Set.of("*"), "002002", "2002.00")))
+                .hasMessageContaining("is not just one of the schema's levels");
+    }
+
+    @Test
+    void textThatIsListedAsRareIsNoLevel() throws Exception {
+        assertThat(read(csv("key,release\n1,1.0"), levels("release", Set.of("1.0"), "1", "2")))
+                .isEqualTo(Map.of(1L, List.of(3.0)));
+    }
+
+    /** 4000000000000000 and the next two, as DECIMAL(40, 0). */
+    @Test
+    void aWideWholeNumberKeepsItsSixteenthDigit() throws Exception {
+        assertThat(read(Path.of("src/test/resources/parquet/wide-integers.parquet")))
+                .hasSize(3)
+                .allSatisfy((key, row) -> assertThat(row).containsExactly(4e15 + key));
+    }
+
+    @Test
+    void theMachinesOwnZoneDoesNotMoveATime() throws Exception {
+        ProcessBuilder reader = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ZonedReader.class.getName());
+        reader.environment().put("TZ", "America/New_York");
+        Process process = reader.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+        assertThat(process.inputReader().lines().toList()).contains("[1.5]");
+    }
+
+    static final class ZonedReader {
+        public static void main(String[] arguments) throws IOException {
+            System.out.println(read(Path.of("src/test/resources/parquet/zoned-nanoseconds.parquet"), DUE)
+                    .get(0L));
+        }
+    }
+
     @Test
     void aLevelWinsOverItsEscapedSpellingAmongTheRareValues() throws Exception {
         Path file = parquet("SELECT 1 AS key, encode('Zürich') AS town", "snappy");
