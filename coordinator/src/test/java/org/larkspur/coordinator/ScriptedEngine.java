@@ -26,6 +26,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
@@ -49,6 +50,8 @@ public final class ScriptedEngine implements Engine {
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();
     public final Map<JobId, JobRequest> requests = new ConcurrentHashMap<>();
     public final CountDownLatch release = new CountDownLatch(1);
+    /** Of the sites that scripts need if they have the argument {@code remote}. It changes nothing in how they run. */
+    public volatile Availability remote = Availability.AVAILABLE;
 
     /** Doubles of every magnitude, so that any rounding on the way would show. */
     public static double[] draw(long seed, int cells) {
@@ -107,6 +110,21 @@ public final class ScriptedEngine implements Engine {
                         new JobResult.Output("drawn", drawn, AxisNames.NONE, 1e-13),
                         new JobResult.Output("out/last", Matrix.row(-0.0, 0.1), AxisNames.NONE, 0)),
                 List.of("done"));
+    }
+
+    @Override
+    public Set<DatasetName> datasets(Submission submission) {
+        return submission.args().containsKey("remote") ? Set.of(new DatasetName("remote")) : Set.of();
+    }
+
+    @Override
+    public boolean hasOutage() {
+        return remote != Availability.AVAILABLE;
+    }
+
+    @Override
+    public Availability availability(Set<DatasetName> datasets) {
+        return datasets.isEmpty() ? Availability.AVAILABLE : remote;
     }
 
     /** Claims half of the heap, which one job may, and in its first attempt then finds its version gone. */

@@ -12,6 +12,7 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Federation;
 
 /** After 120 s, and not before, the jobs that need an unreachable site fail within 10 s. */
@@ -78,6 +80,23 @@ class OutageTest {
         world.heal(LENDER);
         world.advance(4.25);
         assertThat(world.finish(step)).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void onlyTheDatasetsOfAMissingSiteAreUnavailable() throws Exception {
+        assertThat(world.started().hub().hasOutage()).isFalse();
+        world.cut(LENDER);
+        world.advance(10);
+        assertThat(world.hub().hasOutage()).isTrue();
+        assertThat(world.hub().availability(Set.of(LOANS, BUREAU))).isEqualTo(Availability.DELAYED);
+        assertThat(world.hub().availability(Set.of(BUREAU))).isEqualTo(Availability.AVAILABLE);
+
+        world.advance(120);
+        assertThat(world.hub().availability(Set.of(LOANS))).isEqualTo(Availability.UNREACHABLE);
+
+        world.heal(LENDER);
+        world.advance(5);
+        assertThat(world.hub().hasOutage()).isFalse();
     }
 
     @Test

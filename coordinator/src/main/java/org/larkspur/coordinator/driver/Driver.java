@@ -11,6 +11,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
@@ -67,6 +68,21 @@ public final class Driver implements Engine {
             ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
             return checked(planner, forcing, log, options.tolerance());
         }
+    }
+
+    @Override
+    public Set<DatasetName> datasets(Submission submission) {
+        return Script.compile(submission.script()).datasets(submission.args(), consortium.catalog());
+    }
+
+    @Override
+    public boolean hasOutage() {
+        return consortium.hasOutage();
+    }
+
+    @Override
+    public Availability availability(Set<DatasetName> datasets) {
+        return consortium.availability(datasets);
     }
 
     /** A long script compiles to tens of megabytes, which each of its jobs holds to the end. */

@@ -1,7 +1,10 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.Set;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
 
@@ -17,4 +20,12 @@ public interface Engine {
      */
     JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException;
+
+    /** The datasets at whose sites an attempt would pin a version. */
+    Set<DatasetName> datasets(Submission submission);
+
+    /** If not, all datasets are available. */
+    boolean hasOutage();
+
+    Availability availability(Set<DatasetName> datasets);
 }

@@ -12,6 +12,15 @@ public interface Consortium extends Conditions {
     /** The newest datasets that each site has announced, whether or not it can be reached just now. */
     Catalog catalog();
 
+    /** If not, all datasets are available. */
+    default boolean hasOutage() {
+        return false;
+    }
+
+    default Availability availability(Set<DatasetName> datasets) {
+        return Availability.AVAILABLE;
+    }
+
     /**
      * Pins, in one round trip, the current version at every site that holds one of the datasets.
      *

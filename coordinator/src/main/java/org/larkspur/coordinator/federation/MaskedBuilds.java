@@ -108,6 +108,13 @@ final class MaskedBuilds {
         return store.find(pairing.name()).isPresent();
     }
 
+    /** Whether two of these sites cannot reach each other. */
+    boolean hasOutageAmong(Collection<SiteId> sites) {
+        return outages.entrySet().stream()
+                .anyMatch(pair ->
+                        sites.containsAll(pair.getKey()) && pair.getValue().lasts());
+    }
+
     Optional<String> waitingFor(AttemptId attempt) {
         return Optional.ofNullable(waiting.get(attempt));
     }

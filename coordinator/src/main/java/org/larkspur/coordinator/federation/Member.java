@@ -242,7 +242,7 @@ final class Member {
                 .orElse(0);
     }
 
-    private boolean isResponsive() {
+    synchronized boolean isResponsive() {
         return session.isPresent() && !silence.isLate();
     }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -14,6 +15,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.protocol.link.Scheduler;
@@ -42,6 +44,7 @@ final class Dispatcher {
     private final Attempt.Context context;
     private final JobLimits limits;
     private final FairQueue queue;
+    private final OutageWatch outages;
 
     private final Map<JobId, Tracked> tracked = new HashMap<>();
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
@@ -63,9 +66,10 @@ final class Dispatcher {
         checkpointing = Scheduler.system().every(Checkpointer.PERIOD, checkpointer::storeWhatIsDue);
         this.limits = limits;
         queue = new FairQueue(limits);
+        outages = new OutageWatch(documents, engine);
         deadlines.setRemoveOnCancelPolicy(true);
         long rest = BETWEEN_TRIES_TO_START.toMillis();
-        var _ = deadlines.scheduleWithFixedDelay(this::startWhatFits, rest, rest, TimeUnit.MILLISECONDS);
+        var _ = deadlines.scheduleWithFixedDelay(this::reconsider, rest, rest, TimeUnit.MILLISECONDS);
     }
 
     LeaderTerm leaderTerm() {
@@ -153,6 +157,21 @@ final class Dispatcher {
 
     private synchronized Optional<Attempt> attempt(JobId id) {
         return find(id).map(job -> job.attempt);
+    }
+
+    private void reconsider() {
+        Map<JobId, Availability> surveyed = outages.survey(jobsIfAnyWaits());
+        synchronized (this) {
+            queue.note(surveyed);
+            Map<JobMemory.Account, Availability> accounts = new HashMap<>();
+            surveyed.forEach((id, sites) -> attempt(id).ifPresent(attempt -> accounts.put(attempt.account(), sites)));
+            context.memory().note(accounts);
+            startWhatFits();
+        }
+    }
+
+    private synchronized Set<JobId> jobsIfAnyWaits() {
+        return queue.waiting() > 0 || context.memory().isShort() ? Set.copyOf(tracked.keySet()) : Set.of();
     }
 
     private synchronized void startWhatFits() {

@@ -1,16 +1,26 @@
 package org.larkspur.coordinator.jobs;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.federation.Availability;
 
-/** Decides which job runs next: the oldest of the analyst who has the fewest running. Not thread-safe. */
+/**
+ * Decides which job runs next: the oldest of the analyst who has the fewest running. A running job that needs a missing
+ * site lends its place to one that does not. A job that would only wait too borrows none, so it costs no thread. Not
+ * thread-safe.
+ */
 final class FairQueue {
+    /** A job that has lent its place keeps its thread, so the loans need a limit too. */
+    private static final int MOST_JOBS_TO_A_PLACE = 2;
+
     private static final class Share {
         final LinkedHashSet<JobId> waiting = new LinkedHashSet<>();
         final Set<JobId> running = new HashSet<>();
@@ -20,6 +30,7 @@ final class FairQueue {
     /** The analyst who was served last comes last, which settles ties. */
     private final LinkedHashMap<AnalystId, Share> shares = new LinkedHashMap<>();
 
+    private Map<JobId, Availability> availability = Map.of();
     private int running;
     private int waiting;
 
@@ -34,6 +45,15 @@ final class FairQueue {
 
     /** Takes a job that may start, and counts it as running. */
     Optional<JobId> next() {
+        return nextInTurn().or(this::nextInALentPlace);
+    }
+
+    /** Replaces what was known. A job that is not listed neither lends nor borrows. */
+    void note(Map<JobId, Availability> surveyed) {
+        availability = surveyed;
+    }
+
+    private Optional<JobId> nextInTurn() {
         if (waiting == 0 || running >= limits.running()) {
             return Optional.empty();
         }
@@ -41,7 +61,38 @@ final class FairQueue {
                 .filter(analyst -> !shares.get(analyst).waiting.isEmpty() && !isAtCap(analyst))
                 .min(Comparator.comparingInt(
                         analyst -> shares.get(analyst).running.size()))
-                .map(this::start);
+                .map(analyst -> start(analyst, shares.get(analyst).waiting.getFirst()));
+    }
+
+    /** A job whose site is unreachable needs no lender: it will fail at once, and should not have to wait for that. */
+    private Optional<JobId> nextInALentPlace() {
+        if (availability.isEmpty() || running >= MOST_JOBS_TO_A_PLACE * limits.running()) {
+            return Optional.empty();
+        }
+        Map<AnalystId, Integer> working = new HashMap<>();
+        shares.forEach((analyst, share) -> working.put(analyst, working(share)));
+        boolean hasRoom = working.values().stream().mapToInt(Integer::intValue).sum() < limits.running();
+        for (AnalystId analyst : shares.keySet().stream()
+                .sorted(Comparator.comparing(working::get))
+                .toList()) {
+            Share share = shares.get(analyst);
+            if (share.running.size() < MOST_JOBS_TO_A_PLACE * limits.runningPerAnalyst()) {
+                boolean mayBorrow = hasRoom && working.get(analyst) < limits.runningPerAnalyst();
+                for (JobId job : share.waiting) {
+                    Availability sites = availability.get(job);
+                    if (sites == Availability.UNREACHABLE || (mayBorrow && sites == Availability.AVAILABLE)) {
+                        return Optional.of(start(analyst, job));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private int working(Share share) {
+        return (int) share.running.stream()
+                .filter(job -> availability.get(job) != Availability.DELAYED)
+                .count();
     }
 
     /** For a job that could not start after all. It keeps its turn. */
@@ -93,10 +144,10 @@ final class FairQueue {
         return shares.get(analyst).running.size() >= limits.runningPerAnalyst();
     }
 
-    private JobId start(AnalystId analyst) {
+    private JobId start(AnalystId analyst, JobId job) {
         Share share = shares.get(analyst);
         shares.putLast(analyst, share);
-        JobId job = share.waiting.removeFirst();
+        share.waiting.remove(job);
         share.running.add(job);
         waiting--;
         running++;

@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.language.value.MemoryAccount;
 
 /**
@@ -26,6 +27,9 @@ final class JobMemory {
     /** So many of an analyst's small jobs go ahead even when the analyst's share is used up. */
     private static final int SMALL_JOBS_BEYOND_A_SHARE = 4;
 
+    /** So many small jobs go beyond the limit while jobs that wait for a missing site hold as much. */
+    private static final int SMALL_JOBS_BEYOND_THE_LIMIT = 8;
+
     /** What one analyst's jobs hold, an overdraft included. */
     private static final class Share {
         long held;
@@ -38,6 +42,7 @@ final class JobMemory {
     private final long limit;
     private final long mostForOneJob;
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
+    private Map<Account, Availability> availability = Map.of();
     private long used;
     private long overdrafts;
     private Account overdrawn;
@@ -111,9 +116,25 @@ final class JobMemory {
         return new Account(shares.computeIfAbsent(analyst, _ -> new Share()));
     }
 
+    /** Whether a job waits, or would have to but for what is allowed during an outage. */
+    synchronized boolean isShort() {
+        return !waiting.isEmpty() || used > roomForLargeJobs() / 2;
+    }
+
+    /** Replaces what was known of the jobs' sites. */
+    synchronized void note(Map<Account, Availability> surveyed) {
+        availability = surveyed;
+        if (!surveyed.isEmpty()) {
+            notifyAll();
+        }
+    }
+
     private synchronized void change(Account account, long more) throws InterruptedException {
         try {
-            while (more > 0 && account != overdrawn && !fits(account, account.held + more)) {
+            while (more > 0
+                    && account != overdrawn
+                    && !fits(account, account.held + more)
+                    && !fitsBesideDelayedJobs(account, more)) {
                 waiting.add(account);
                 if (overdrawn == null) {
                     grantOverdraft();
@@ -180,6 +201,26 @@ final class JobMemory {
                 || own <= roomForLargeJobs() - all
                 || (isSmall(holding)
                         && share.heldBySmallJobs + more <= limit / SMALL_JOBS_THAT_FIT * SMALL_JOBS_BEYOND_A_SHARE);
+    }
+
+    /** Jobs that wait for a missing site free nothing until the outage ends, which a small job should not have to await. */
+    private boolean fitsBesideDelayedJobs(Account account, long more) {
+        if (availability.get(account) != Availability.AVAILABLE || !isSmall(account.held + more)) {
+            return false;
+        }
+        long delayed = 0;
+        long ownSmallJobs = account.share.heldBySmallJobs + more;
+        for (Map.Entry<Account, Availability> job : availability.entrySet()) {
+            Account other = job.getKey();
+            if (job.getValue() == Availability.DELAYED) {
+                delayed += other == overdrawn ? 0 : other.held;
+                ownSmallJobs -= other.share == account.share && isSmall(other.held) ? other.held : 0;
+            }
+        }
+        long smallJob = limit / SMALL_JOBS_THAT_FIT;
+        long all = used + more - (overdrawn == null ? 0 : overdrawn.held);
+        return all <= limit + Math.min(delayed, smallJob * SMALL_JOBS_BEYOND_THE_LIMIT)
+                && ownSmallJobs <= smallJob * SMALL_JOBS_BEYOND_A_SHARE;
     }
 
     private long roomForLargeJobs() {

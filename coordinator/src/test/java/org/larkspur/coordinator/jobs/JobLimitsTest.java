@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.ledger.Retention;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -51,6 +52,27 @@ class JobLimitsTest {
             cluster.engine.release.countDown();
             assertThat(ada.awaitEnd(adas.get(3)).get("state").asText()).isEqualTo("COMPLETED");
             assertThat(cluster.engine.requests).doesNotContainKey(new JobId(adas.get(2)));
+        }
+    }
+
+    @Test
+    void aJobGoesAheadOfThoseThatNeedAMissingSite() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 9, 9, 9, DAY))) {
+            Analyst ada = cluster.leader().ada();
+            String remote = "{'script': 'hold', 'args': {'remote': 1}}";
+            String running = ada.submit(remote);
+            String queued = ada.submit(remote);
+            String other = ada.submit("{'script': 'draw'}");
+
+            cluster.engine.remote = Availability.DELAYED;
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> ada.job(other).get("state").asText().equals("COMPLETED"));
+            assertThat(ada.job(queued).get("state").asText()).isEqualTo("QUEUED");
+
+            cluster.engine.remote = Availability.AVAILABLE;
+            cluster.engine.release.countDown();
+            assertThat(ada.awaitEnd(running).get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(ada.awaitEnd(queued).get("state").asText()).isEqualTo("COMPLETED");
         }
     }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
@@ -226,6 +228,41 @@ class JobMemoryTest {
         startGreedy(CELLS);
 
         assertThat(goesAhead(ofAnyone(), CELLS)).isTrue();
+    }
+
+    @Test
+    void aFewSmallJobsGoAheadWhileJobsThatWaitForASiteHoldEverything() {
+        int small = CELLS / 64;
+        Map<JobMemory.Account, Availability> sites = new HashMap<>();
+        for (int job = 0; job < 65; job++) {
+            JobMemory.Account delayed = job < 4 ? memory.open(GREEDY) : ofAnyone();
+            assertThat(goesAhead(delayed, small)).isTrue();
+            sites.put(delayed, Availability.DELAYED);
+        }
+        JobMemory.Account alsoDelayed = ofAnyone();
+        sites.put(alsoDelayed, Availability.DELAYED);
+        List<JobMemory.Account> others = new ArrayList<>();
+        for (int job = 0; job < 10; job++) {
+            others.add(job < 5 ? memory.open(GREEDY) : ofAnyone());
+            sites.put(others.getLast(), Availability.AVAILABLE);
+        }
+        memory.note(sites);
+
+        assertThat(goesAhead(alsoDelayed, small)).isFalse();
+        assertThat(others.stream().map(other -> goesAhead(other, small)).toList())
+                .as("four for one analyst, and eight in all")
+                .containsExactly(true, true, true, true, false, true, true, true, true, false);
+    }
+
+    @Test
+    @KnownIssue("H18: a large job waits for memory that is held by jobs which wait for a missing site")
+    void aLargeJobGoesAheadOfOneThatWaitsForASite() {
+        JobMemory.Account delayed = ofAnyone();
+        JobMemory.Account other = ofAnyone();
+        var _ = goesAhead(delayed, CELLS);
+        memory.note(Map.of(delayed, Availability.DELAYED, other, Availability.AVAILABLE));
+
+        assertThat(goesAhead(other, CELLS)).isTrue();
     }
 
     private void startGreedy(int cells) {

@@ -1,0 +1,10 @@
+package org.larkspur.coordinator.federation;
+
+/** What a job can expect just now of the sites that hold its datasets. */
+public enum Availability {
+    AVAILABLE,
+    /** It will have to wait: one of them is silent, or two of them cannot reach each other. */
+    DELAYED,
+    /** One has been silent for so long that the job will fail at once. */
+    UNREACHABLE
+}

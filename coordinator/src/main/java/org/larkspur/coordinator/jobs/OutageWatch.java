@@ -1,0 +1,54 @@
+package org.larkspur.coordinator.jobs;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.coordinator.federation.Availability;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the jobs that need a missing site from those that do not, whether or not they have started. This decides only
+ * who goes first, and never how a job ends. Not thread-safe.
+ */
+final class OutageWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(OutageWatch.class);
+
+    private final JobDocuments documents;
+    private final Engine engine;
+    private final Map<JobId, Set<DatasetName>> datasets = new HashMap<>();
+
+    OutageWatch(JobDocuments documents, Engine engine) {
+        this.documents = documents;
+        this.engine = engine;
+    }
+
+    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held. */
+    Map<JobId, Availability> survey(Set<JobId> jobs) {
+        Map<JobId, Availability> found = new HashMap<>();
+        if (jobs.isEmpty() || !engine.hasOutage()) {
+            datasets.clear();
+            return found;
+        }
+        datasets.keySet().retainAll(jobs);
+        Map<Set<DatasetName>, Availability> asked = new HashMap<>();
+        for (JobId job : jobs) {
+            if (Thread.currentThread().isInterrupted()) {
+                break;
+            }
+            try {
+                if (!datasets.containsKey(job)) {
+                    datasets.put(job, engine.datasets(documents.request(job).submission()));
+                }
+                found.put(job, asked.computeIfAbsent(datasets.get(job), engine::availability));
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
+            }
+        }
+        return found;
+    }
+}

@@ -1,0 +1,92 @@
+package org.larkspur.coordinator.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.federation.Availability.AVAILABLE;
+import static org.larkspur.coordinator.federation.Availability.DELAYED;
+import static org.larkspur.coordinator.federation.Availability.UNREACHABLE;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.federation.Availability;
+
+/** Three jobs may run, and two of one analyst. A job's name is its analyst's and a digit. */
+class FairQueueTest {
+    private final FairQueue queue = new FairQueue(new JobLimits(3, 2, 100, 100, 9, Duration.ofDays(1)));
+    private final Map<JobId, Availability> sites = new HashMap<>();
+
+    @Test
+    void anAnalystsDelayedJobsLendTheirPlacesOnlyToJobsThatCanGetOn() {
+        assertThat(submit(DELAYED, "ada1", "ada2", "ada3")).containsExactly("ada1", "ada2");
+        assertThat(submit(AVAILABLE, "ada4", "ada5", "ada6")).containsExactly("ada4", "ada5");
+        assertThat(end("ada4")).containsExactly("ada6");
+    }
+
+    @Test
+    void theCoordinatorsPlacesAreLentToAllAnalystsInTurn() {
+        submit(DELAYED, "ada1", "bob1", "cy1", "cy2");
+
+        assertThat(submit(AVAILABLE, "dee1", "dee2", "dee3", "eve1", "eve2"))
+                .containsExactlyInAnyOrder("dee1", "eve1", "dee2");
+    }
+
+    @Test
+    void aSecondOutageDoesNotRaiseTheLimitOnThreads() {
+        submit(DELAYED, "ada1", "ada2", "bob1");
+        submit(AVAILABLE, "ada3", "ada4");
+        sites.replaceAll((_, _) -> DELAYED);
+
+        assertThat(submit(AVAILABLE, "ada5", "bob2")).containsExactly("bob2");
+        assertThat(submit(AVAILABLE, "cy1")).isEmpty();
+    }
+
+    @Test
+    void whenTheSiteIsBackNothingStartsUntilTheJobsAreWithinTheLimitAgain() {
+        submit(DELAYED, "ada1", "ada2", "ada3");
+        submit(AVAILABLE, "ada4");
+        sites.clear();
+
+        assertThat(end("ada1")).isEmpty();
+        assertThat(end("ada2")).containsExactly("ada3");
+    }
+
+    @Test
+    void aJobThatWasPassedOverStillStartsInTimeToFail() {
+        submit(DELAYED, "ada1", "ada2", "ada3");
+        submit(AVAILABLE, "ada4", "ada5");
+        sites.replaceAll((_, was) -> was == DELAYED ? UNREACHABLE : was);
+
+        assertThat(end("ada1")).containsExactly("ada3");
+    }
+
+    private List<String> submit(Availability availability, String... jobs) {
+        for (String job : jobs) {
+            queue.add(analystOf(job), new JobId(job));
+            sites.put(new JobId(job), availability);
+        }
+        return startWhatFits();
+    }
+
+    private List<String> end(String job) {
+        queue.remove(analystOf(job), new JobId(job));
+        return startWhatFits();
+    }
+
+    private List<String> startWhatFits() {
+        queue.note(Map.copyOf(sites));
+        return Stream.generate(queue::next)
+                .takeWhile(Optional::isPresent)
+                .map(job -> job.orElseThrow().name())
+                .toList();
+    }
+
+    private static AnalystId analystOf(String job) {
+        return new AnalystId(job.substring(0, job.length() - 1));
+    }
+}
