@@ -73,6 +73,30 @@ class WiringTest {
     }
 
     @Test
+    void aPartnerWithFewColumnsGetsAsMuchAsTheLargestLender() {
+        Map<String, Double> shares = Map.of("large", 0.24, "narrow", 0.1, "wide", 1.0);
+        assertThat(CpuShare.ofPartner("narrow", shares, 8)).isEqualTo(new CpuShare(5, 5));
+        assertThat(CpuShare.ofPartner("wide", shares, 8)).isEqualTo(CpuShare.of("wide", shares, 8));
+    }
+
+    @Test
+    void onlyThePartnersOfAClusterAreRaised() {
+        ClusterLayout joined = new ClusterLayout(
+                "--rows 1",
+                new TreeMap<>(Map.of("bank", 0.75, "union", 0.1, "bureau", 0.1)),
+                List.of("bureau"),
+                COORDINATORS,
+                new TreeMap<>(),
+                "secret",
+                ClusterSettings.STAND_IN,
+                20_000,
+                Set.of());
+        Wiring wired = new Wiring(new RunFolder(Path.of("run")), joined);
+
+        assertThat(wired.cpuShare("bureau")).isEqualTo(wired.cpuShare("bank")).isNotEqualTo(wired.cpuShare("union"));
+    }
+
+    @Test
     void aClusterMovesWhenOneOfItsPortsIsTaken() throws IOException {
         Ports free = layout.ports().orFreeOnes();
         try (var _ = new ServerSocket(free.metrics("union"))) {
