@@ -6,7 +6,7 @@ Bug P2, from [1155](1155-leads-on-the-site-and-its-operation.md).
 
 **Cause.** Readiness rested on the lead and on the sites' links, which outlast the certificate.
 
-**Fix.** Once its certificate or the authority's has expired, a coordinator answers 503, with `certificate_expired`. It does not give up the lead, so running jobs go on.
+**Fix.** Once its certificate or the authority's has expired, a coordinator answers 503, with `certificate_expired`. One of three [also gives up the lead](1355-an-expired-leader-kept-the-lead.md).
 
 **Test.** `ApiTest.aLeaderWhoseCertificateHasExpiredIsNotReady`.
 

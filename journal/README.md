@@ -526,3 +526,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1328](1328-folders-that-lost-their-files.md) | Folders that lost their files passed for a confirmation |
 | [1329](1329-a-failed-publication-that-took-effect.md) | A publication that failed took effect at the next start |
 | [1330](1330-jobs-that-wait-for-a-site-lend-their-places.md) | Jobs that wait for a site lend their places |
+| [1355](1355-an-expired-leader-kept-the-lead.md) | A leader whose certificate had expired kept the lead |

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.SiteId;
@@ -45,6 +47,8 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private Ledger ledger;
+    /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
+    private Duration certifiedFor;
 
     public CoordinatorNode(CoordinatorConfig config) throws IOException {
         try {
@@ -63,6 +67,10 @@ public final class CoordinatorNode implements AutoCloseable {
      * @throws IOException if it cannot start the first time
      */
     public static void serve(Path file) throws IOException, InterruptedException {
+        serve(file, System::nanoTime);
+    }
+
+    static void serve(Path file, LongSupplier nanos) throws IOException, InterruptedException {
         ListedSites listed = new ListedSites(file);
         // Before the ledger opens, since a leader that then failed to listen would have spent an attempt of each job.
         for (InetSocketAddress address : listed.config().addresses()) {
@@ -70,15 +78,23 @@ public final class CoordinatorNode implements AutoCloseable {
         }
         for (CoordinatorNode next = new CoordinatorNode(listed.config()); ; next = startOnceAble(listed)) {
             try (CoordinatorNode node = next) {
-                node.awaitReasonToRestart(listed);
+                node.awaitReasonToRestart(listed, nanos);
             }
         }
     }
 
-    private void awaitReasonToRestart(ListedSites listed) throws InterruptedException {
+    private void awaitReasonToRestart(ListedSites listed, LongSupplier nanos) throws InterruptedException {
+        long began = nanos.getAsLong();
         while (ledger.status().role() != ReplicaStatus.Role.STOPPED) {
             Thread.sleep(WATCH_PERIOD);
             if (listed.reread()) {
+                return;
+            }
+            // Its open links would keep it the leader, though no analyst can reach it. No peer accepts a new one.
+            if (listed.config().coordinators().size() > 1
+                    && ledger.status().role() == ReplicaStatus.Role.LEADER
+                    && Duration.ofNanos(nanos.getAsLong() - began).compareTo(certifiedFor) > 0) {
+                LOG.error("the certificate has expired, so the coordinator starts again, and another may lead");
                 return;
             }
         }
@@ -119,6 +135,7 @@ public final class CoordinatorNode implements AutoCloseable {
             throw new IOException(
                     config.certificate() + " is not the certificate of a coordinator named " + config.name());
         }
+        certifiedFor = Duration.between(Instant.now(), credentials.validUntil());
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Metrics.addRegistry(meters);
         parts.push(() -> Metrics.removeRegistry(meters));
