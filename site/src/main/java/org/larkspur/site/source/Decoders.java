@@ -47,7 +47,7 @@ final class Decoders {
         Map<String, Double> levels = codesOf(column);
         Map<String, Double> codes = new HashMap<>(levels);
         double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
-        rare.forEach(value -> codes.putIfAbsent(value.strip(), other));
+        rare.forEach(value -> codes.putIfAbsent(rules == ImportRules.CURRENT ? value.strip() : value, other));
         // pandas writes whole numbers as floats once one of them is missing.
         levels.forEach((level, code) -> {
             if (rules == ImportRules.CURRENT && WHOLE.matcher(level).matches()) {
@@ -76,11 +76,10 @@ final class Decoders {
         };
     }
 
+    /** Levels that differ only by spaces shift the later codes. Only the earlier rules let such a schema get this far. */
     private static Map<String, Double> codesOf(Column column) {
         Map<String, Double> codes = new HashMap<>();
-        for (int code = 1; code <= column.levels().size(); code++) {
-            codes.put(column.levels().get(code - 1).strip(), (double) code);
-        }
+        column.levels().forEach(level -> codes.put(level.strip(), codes.size() + 1.0));
         return codes;
     }
 

@@ -138,21 +138,25 @@ public record SchemaFile(
     }
 
     /** @throws ImportException unless the file has the schema's columns, in any order */
-    Schema fit(List<String> header) throws ImportException {
+    Schema fit(List<String> header, ImportRules rules) throws ImportException {
         List<String> found =
                 header.stream().filter(name -> !skip.contains(name)).toList();
         if (columns.isEmpty()) {
             if (Set.copyOf(found).equals(Set.copyOf(usualOrder)) && !found.isEmpty()) {
                 return Schema.numeric(usualOrder);
             }
-            requireSkipped(skip, header);
+            if (rules == ImportRules.CURRENT) {
+                requireSkipped(skip, header);
+            }
             if (found.isEmpty()) {
                 throw new ImportException("all its columns are under 'skip'");
             }
             return Schema.numeric(found);
         }
-        for (Column column : columns) {
-            requireDistinctLevels(column);
+        if (rules == ImportRules.CURRENT) {
+            for (Column column : columns) {
+                requireDistinctLevels(column);
+            }
         }
         Schema schema = new Schema(columns);
         requireAll(schema.names(), found, "column '%s' of the schema is missing");

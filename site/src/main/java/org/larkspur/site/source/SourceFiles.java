@@ -57,7 +57,7 @@ public final class SourceFiles {
 
     public static RowSource open(Path file, SchemaFile agreed, ImportRules rules) throws IOException {
         FormatReader reader = FormatReader.open(file, rules);
-        return new Decoded(reader, agreed, agreed.fit(reader.columns()), rules);
+        return new Decoded(reader, agreed, agreed.fit(reader.columns(), rules), rules);
     }
 
     private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema, ImportRules rules)

@@ -137,6 +137,20 @@ class SourceFilesTest {
     }
 
     @Test
+    void theEarlierRulesTakeSchemasThatAreNowRefused() throws Exception {
+        SchemaFile misspelt = new SchemaFile(List.of(), List.of("ssn"), Map.of(), List.of());
+        assertThat(SourceFiles.open(csv("key,a\n1,2"), misspelt, ImportRules.EARLIER)
+                        .columns())
+                .containsExactly("a");
+
+        List<Double> codes = new ArrayList<>();
+        SchemaFile twins = levels("home", Set.of("lease"), "rent", "rent ");
+        SourceFiles.open(csv("key,home\n1,rent\n2,lease"), twins, ImportRules.EARLIER)
+                .sendTo((_, cells, from) -> codes.add(cells[from]));
+        assertThat(codes).containsExactly(2.0, 2.0);
+    }
+
+    @Test
     void textThatIsListedAsRareIsNoLevel() throws Exception {
         assertThat(read(csv("key,release\n1,1.0"), levels("release", Set.of("1.0"), "1", "2")))
                 .isEqualTo(Map.of(1L, List.of(3.0)));
