@@ -10,6 +10,9 @@ The site then served January, and jobs completed on it beside the others' Februa
 **Fix.** Such a store is provisional until a leader has accepted the site's log (`ProvisionalStore`). Meanwhile it is tied to the log that it began with. The site does not start
 if another log turns up, or if a coordinator has shown that there was one.
 
-**Tests.** `RollbackTest.aStoreThatWasMadeWithoutTheLogDoesNotBelongWithIt` and the next, and `SiteMainTest.doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack`.
+A tester of this fix broke its first version, with no leader present: it asked only whether the log *could* have passed through a noted line, which any log may that has recorded a loss.
+The first line's hash is now noted before it is written, and that very line must be found.
+
+**Tests.** `RollbackTest.aStoreThatWasMadeWithoutTheLogDoesNotBelongWithIt` and the next two, and `SiteMainTest.doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack`.
 
 **Cost.** One file in `mark_dir`, for a new site's first seconds. A site that lost everything must now confirm its data as well as record its log's loss.

@@ -18,3 +18,4 @@ A tester of these fixes found three more, of which the last two were new.
 | A gap in an Arrow dictionary was scored as a level | Arrow converts it, and not NumPy | `test_a_gap_in_one_of_arrows_dictionaries_is_a_missing_cell` |
 
 **Cost.** None. Tables that were imported earlier are served and [rebuilt](1326-a-rebuild-by-the-earlier-rules.md) as they are, until they are published again.
+Where only 1 to 49 rows are now read otherwise, the rule on versions refuses the same file, since the two versions would give those rows away. It can go with the next real change.

@@ -91,6 +91,9 @@ class MembershipTest {
 
         world.heal(site.id.name());
         world.advance(30);
+        site.versionsAfterUpkeep();
+        world.cut(site.id.name());
+        world.restart(site);
         assertThat(site.store.hasUnconfirmedDatasets()).isFalse();
 
         world.kill(site);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,7 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.gateway.ProvisionalStore;
@@ -116,6 +118,22 @@ class RollbackTest {
         moveCopies("-backup", "");
 
         try (BoundaryLog restored = BoundaryLog.open(site.id, site.logFolder(), site.root.resolve("log-copy"))) {
+            assertThat(store.belongsWith(restored)).isFalse();
+        }
+    }
+
+    @Test
+    void aStoreThatWasMadeWithoutTheLogDoesNotBelongWithOneThatHasRecordedALoss() throws Exception {
+        ProvisionalStore store = new ProvisionalStore(site.root.resolve("marks"));
+        store.begin();
+        connectWithoutALeaderUntilTheLogHasOutgrownTheAnchor();
+        world.kill(site);
+        Path log = site.root.resolve("log-backup");
+        Path copy = site.root.resolve("log-copy-backup");
+        new RecordedLoss(site.id, log, copy)
+                .write(Optional.of(new LogHead(anchor.seq() + 100, anchor.hash())), "a fire");
+
+        try (BoundaryLog restored = BoundaryLog.open(site.id, log, copy)) {
             assertThat(store.belongsWith(restored)).isFalse();
         }
     }

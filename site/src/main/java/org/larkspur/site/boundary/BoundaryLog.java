@@ -36,6 +36,11 @@ public final class BoundaryLog implements AutoCloseable {
 
     private record Entry(List<String> descriptions, byte[] message, CompletableFuture<Logged> receipt) {}
 
+    /** Is called on the log's thread. If it fails, so does that write. */
+    public interface FirstLineListener {
+        void willWrite(LogHead first) throws IOException;
+    }
+
     private static final Entry END = new Entry(List.of(), new byte[0], new CompletableFuture<>());
 
     private final SiteId site;
@@ -55,6 +60,7 @@ public final class BoundaryLog implements AutoCloseable {
     private boolean reopening;
     private boolean hadOlderSegment;
     private volatile LogHead head;
+    private volatile FirstLineListener firstLineListener = _ -> {};
     private volatile boolean failing;
     private volatile Optional<LinesLostException> lostSegments = Optional.empty();
     private final AtomicLong commits = new AtomicLong();
@@ -158,6 +164,20 @@ public final class BoundaryLog implements AutoCloseable {
             throw new UncheckedIOException(doubt.get());
         }
         return !contradicted;
+    }
+
+    /** Unlike {@link #holds}, true only if that very line is found. */
+    public boolean shows(LogHead line) throws IOException {
+        for (LogFolder folder : folders) {
+            if (hashOfLine(folder, line.seq()).equals(Optional.of(line.hash()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public void beforeTheFirstLine(FirstLineListener listener) {
+        firstLineListener = listener;
     }
 
     /** Nothing is written, and so nothing leaves, from a check that finds a loss until one that finds none. */
@@ -318,6 +338,9 @@ public final class BoundaryLog implements AutoCloseable {
                 lines.add(Line.after(end, time, site, description + inGroup));
                 end = lines.getLast().head();
             }
+        }
+        if (head.seq() == 0 && !lines.isEmpty()) {
+            firstLineListener.willWrite(lines.getFirst().head());
         }
         byte[] text = LogFolder.join(lines);
         for (LogCopy copy : copies) {

@@ -12,12 +12,11 @@ import org.larkspur.site.boundary.LogHead;
 /**
  * A site with no marks and an empty log takes itself for a new one, and publishes {@code source_dir}. But it may be an old
  * one whose log has yet to be put back, and which has published since. So until a leader has accepted its log, a file ties
- * the store to that log. The file is empty while the log must be, and otherwise names one of its lines.
+ * the store to that log. The file is empty while the log must be, and otherwise names its first line.
  */
 public final class ProvisionalStore {
     private final Path file;
     private boolean undecided;
-    private long lineNoted = -1;
 
     public ProvisionalStore(Path markFolder) {
         this.file = markFolder.resolve("store").resolve("provisional");
@@ -32,21 +31,14 @@ public final class ProvisionalStore {
 
     /** False if the store was made in ignorance of that log. */
     public boolean belongsWith(BoundaryLog log) throws IOException {
-        if (Files.notExists(file)) {
-            return true;
-        }
-        return Files.size(file) == 0 ? log.head().seq() == 0 : log.holds(JsonFile.read(file, LogHead.class));
+        return Files.notExists(file)
+                || log.head().seq() == 0
+                || (Files.size(file) > 0 && log.shows(JsonFile.read(file, LogHead.class)));
     }
 
-    /** Call it before each line that might be the log's first. */
-    synchronized void tieTo(LogHead head) {
-        if (undecided && lineNoted <= 0 && head.seq() > lineNoted) {
-            try {
-                JsonFile.write(file, head);
-                lineNoted = head.seq();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+    synchronized void tieTo(LogHead firstLine) throws IOException {
+        if (undecided) {
+            JsonFile.write(file, firstLine);
         }
     }
 

@@ -131,7 +131,6 @@ final class Session {
             }
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
-        site.beforeAnswering();
         if (!beat.getRecordedVersion().isEmpty()) {
             site.recordedByALeader(new DataVersion(beat.getRecordedVersion()));
         }

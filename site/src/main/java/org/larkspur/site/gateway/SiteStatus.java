@@ -37,16 +37,12 @@ final class SiteStatus {
         this.evaluator = evaluator;
         this.missing = missing;
         this.provisional = provisional;
+        log.beforeTheFirstLine(provisional::tieTo);
         missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
     }
 
     Snapshot current() {
         return store.current();
-    }
-
-    /** Nothing is logged for a coordinator before this. */
-    void beforeAnswering() {
-        provisional.tieTo(log.head());
     }
 
     /** A leader sends its anchor before it says this. */

@@ -172,12 +172,10 @@ public final class SiteStore implements AutoCloseable {
      * Whether a dataset was added that a leader may not know of. A job waits only for the sites that are known to hold its
      * datasets, so it could run without this one.
      */
-    public boolean hasUnconfirmedDatasets() throws IOException {
+    public boolean hasUnconfirmedDatasets() {
         disks.lock();
         try {
-            if (knownToLeaders.equals(Optional.of(current().version()))) {
-                archive.confirmDatasets();
-            }
+            noteConfirmation();
             return archive.hasUnconfirmedDatasets();
         } finally {
             disks.unlock();
@@ -201,6 +199,7 @@ public final class SiteStore implements AutoCloseable {
             if (!closed && intact()) {
                 untidy |= versions.retireUnpinned();
                 tidy();
+                noteConfirmation();
                 directory.unmapDropped();
                 directory.scrub(scrubBytes);
             }
@@ -329,6 +328,17 @@ public final class SiteStore implements AutoCloseable {
         }
         versions.makeCurrent(next, snapshot, grace);
         LOG.info("Serving version {}", next.version());
+    }
+
+    private void noteConfirmation() {
+        try {
+            if (archive.hasUnconfirmedDatasets()
+                    && knownToLeaders.equals(Optional.of(current().version()))) {
+                archive.confirmDatasets();
+            }
+        } catch (IOException e) {
+            LOG.warn("Could not yet note that a leader knows the site's datasets: {}", e.toString());
+        }
     }
 
     private boolean takesBackTheList() throws IOException {
