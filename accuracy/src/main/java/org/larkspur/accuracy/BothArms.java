@@ -68,12 +68,9 @@ final class BothArms {
             return refusal(own, "more than " + MOST_FORKS + " branches");
         }
         List<Double> errors = new ArrayList<>(vouched.estimatedErrors());
-        for (Fork fork : someCarried(own)) {
-            Optional<AccuracyVerdict> objection =
-                    objection(own, check.along(Map.of(fork.visit(), !fork.outcome())), errors);
-            if (objection.isPresent()) {
-                return objection.get();
-            }
+        Optional<AccuracyVerdict> ofCarried = firstObjection(own, someCarried(own), errors);
+        if (ofCarried.isPresent()) {
+            return ofCarried.get();
         }
         branchOff(Map.of(), own);
         for (int left = Math.max(MOST_PATHS, open.size()); !open.isEmpty(); left--) {
@@ -82,7 +79,7 @@ final class BothArms {
                 return refusal(own, "more branches than can be followed");
             } else if (left == 0) {
                 // What an arm changes may be used only in that arm, where no two paths can be compared.
-                return objection(own, check.along(everyOtherArm(own)), errors)
+                return firstObjection(own, everyCountOfArms(own), errors)
                         .orElseGet(() -> new AccuracyVerdict.Vouched(vouched.result(), errors));
             }
             Detour detour = open.poll();
@@ -102,12 +99,29 @@ final class BothArms {
         return path.forks.stream().filter(fork -> !fork.carried()).toList();
     }
 
-    private static Map<Fork.Visit, Boolean> everyOtherArm(Path path) {
-        return uncarried(path).stream().collect(Collectors.toMap(Fork::visit, fork -> !fork.outcome()));
+    /** Follows one path for each group, which takes the other arms of all its forks. */
+    private Optional<AccuracyVerdict> firstObjection(Path own, List<List<Fork>> groups, List<Double> errors)
+            throws InterruptedException {
+        for (List<Fork> group : groups) {
+            Path other = check.along(group.stream().collect(Collectors.toMap(Fork::visit, fork -> !fork.outcome())));
+            Optional<AccuracyVerdict> objection = objection(own, other, errors);
+            if (objection.isPresent()) {
+                return objection;
+            }
+        }
+        return Optional.empty();
     }
 
-    /** Of each branch the first, the last and some evenly between them. */
-    private static List<Fork> someCarried(Path path) {
+    /** The first two forks, the first three and so on, so that a count that the arms keep takes each of its values. */
+    private static List<List<Fork>> everyCountOfArms(Path path) {
+        List<Fork> forks = uncarried(path);
+        return IntStream.rangeClosed(Math.min(2, forks.size()), forks.size())
+                .mapToObj(count -> forks.subList(0, count))
+                .toList();
+    }
+
+    /** Of each branch the first, the last and some evenly between them, each alone. */
+    private static List<List<Fork>> someCarried(Path path) {
         return path.forks.stream()
                 .filter(Fork::carried)
                 .collect(Collectors.groupingBy(fork -> fork.visit().branch()))
@@ -116,7 +130,7 @@ final class BothArms {
                 .flatMap(forks -> IntStream.range(0, MOST_CARRIED_FORKS)
                         .map(i -> i * (forks.size() - 1) / (MOST_CARRIED_FORKS - 1))
                         .distinct()
-                        .mapToObj(forks::get))
+                        .mapToObj(turn -> List.of(forks.get(turn))))
                 .toList();
     }
 

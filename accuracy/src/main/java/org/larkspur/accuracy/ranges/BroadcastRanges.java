@@ -2,12 +2,15 @@ package org.larkspur.accuracy.ranges;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -16,13 +19,17 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.CellNames;
+import org.larkspur.kernels.ranges.LooseZeros;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /** The ranges of the values in one run's recipes. They go by the very arrays, since a literal may have the same bits. */
 final class BroadcastRanges {
     private static final int MOST_SINGLE_CELLS = 1 << 14;
+
+    private static final int MOST_ROW_SUMS = 256;
 
     private static final Step EXACT = new Step(List.of(), Step.EXACT);
     private static final SingleCell EXACT_CELL = new SingleCell(List.of(), CellNames.NONE);
@@ -32,6 +39,9 @@ final class BroadcastRanges {
 
     /** A recipe may cut a few cells from a row of them, which makes a new array. Those are found by their values. */
     private final Map<Double, SingleCell> singleCells = new HashMap<>();
+
+    private final Set<double[]> withLooseZeros = Collections.newSetFromMap(new WeakHashMap<>());
+    private final Set<RowOp> rowSums = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private long unnamed;
     private boolean forgot;
@@ -81,6 +91,19 @@ final class BroadcastRanges {
         }
     }
 
+    /** A zero in the value may have the other sign in another engine. */
+    void addLooseZero(Matrix value) {
+        withLooseZeros.add(value.values());
+    }
+
+    /** The script wrote this very product as a sum of each row. */
+    void addRowSums(RowOp product) {
+        if (rowSums.size() == MOST_ROW_SUMS) {
+            rowSums.clear();
+        }
+        rowSums.add(product);
+    }
+
     /** Whether some check has ranges that were found by a cell's value, and so may be another cell's. */
     boolean hasGuessed() {
         return guessed;
@@ -117,8 +140,19 @@ final class BroadcastRanges {
         List<Step> steps = new ArrayList<>();
         Map<Key, Integer> distinct = new HashMap<>();
         Map<RowExpr, Integer> positions = new IdentityHashMap<>();
+        Set<RowExpr> divisors = withLooseZeros.isEmpty() ? Set.of() : LooseZeros.reachingADivisor(nodes);
+        Set<RowExpr> asWritten = rowSums.isEmpty() ? Set.of() : comparedAsWritten(nodes);
         for (RowExpr node : nodes) {
             Step sent = endsOf(node);
+            if (node.op() instanceof RowOp.Constant(Matrix row)
+                    && withLooseZeros.contains(row.values())
+                    && divisors.contains(node)) {
+                sent = withZerosOfEitherSign(row, sent);
+            } else if (node.op() instanceof RowOp.Product(Matrix factor)
+                    && rowSums.contains(node.op())
+                    && asWritten.contains(node)) {
+                sent = renamed(factor, sent);
+            }
             Step step = new Step(
                     node.inputs().stream().map(positions::get).toList(), sent.ends(), sent.names(), extremes.of(node));
             positions.put(node, distinct.computeIfAbsent(new Key(node.lineage(), step), _ -> {
@@ -132,6 +166,36 @@ final class BroadcastRanges {
                 steps,
                 aggregate.roots().stream().map(positions::get).toList(),
                 allowance));
+    }
+
+    /** Only a comparison tells two spellings apart, since {@code max(abs(a - b))} is how a script checks one by the other. */
+    private Set<RowExpr> comparedAsWritten(List<RowExpr> nodes) {
+        return RowExpr.inputsFirst(
+                        nodes.stream().filter(node -> node.op().isLogical()).toList())
+                .stream()
+                .filter(node -> !rowSums.contains(node.op()))
+                .collect(Collectors.toSet());
+    }
+
+    /** A site takes a range of 0 and -0 for a point, so each zero reaches a little way to both sides. */
+    private static Step withZerosOfEitherSign(Matrix value, Step sent) {
+        Matrix ends = endsOrPoints(value, sent);
+        Cellwise.Cell end = (row, cell) -> row < 2 && ends.get(0, cell) == 0 && ends.get(1, cell) == 0
+                ? (row == 0 ? -Double.MIN_NORMAL : Double.MIN_NORMAL)
+                : ends.get(row, cell);
+        return new Step(List.of(), Cellwise.tabulate(ends.rows(), ends.cols(), end), sent.names(), Step.EXACT);
+    }
+
+    /** With the same ranges and other names, so that a site does not take two spellings of a product for one value. */
+    private static Step renamed(Matrix factor, Step sent) {
+        double[] names = new double[factor.values().length];
+        Arrays.setAll(names, cell -> CellNames.of(factor.lineage().a(), cell));
+        return ranged(endsOrPoints(factor, sent), names);
+    }
+
+    private static Matrix endsOrPoints(Matrix value, Step sent) {
+        double[] cells = value.values();
+        return sent.isRanged() ? sent.ends() : Cellwise.tabulate(2, cells.length, (_, cell) -> cells[cell]);
     }
 
     @SuppressWarnings("ReferenceEquality")

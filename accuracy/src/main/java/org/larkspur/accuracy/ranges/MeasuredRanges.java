@@ -14,6 +14,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -116,6 +117,16 @@ public final class MeasuredRanges implements RangeObserver {
     }
 
     @Override
+    public void broadcastsLooseZero(Matrix value) {
+        broadcasts.addLooseZero(value);
+    }
+
+    @Override
+    public void sumsRowsBy(RowOp product) {
+        broadcasts.addRowSums(product);
+    }
+
+    @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         AggregateHistory.Entry entry = history.entryOf(aggregate);
         Turns turns = place.inLoop()
@@ -129,9 +140,10 @@ public final class MeasuredRanges implements RangeObserver {
         Matrix allowance = allowance(entry, answer, kinked);
         Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
+        boolean newNoise = recipe.isPresent() && place.restsOnLoop() && turns.hasNewNoiseIn(recipe.get());
         boolean nearPole = place.restsOnLoop()
                 && !settled
-                && recipe.filter(Poles::mayBeMetIn).isPresent();
+                && (newNoise || recipe.filter(Poles::mayBeMetIn).isPresent());
         Optional<RangeCheck> check = recipe.filter(found -> !late || nearPole || (!settled && Hazard.jumps(found)));
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
                 ? Hazard.SMOOTH

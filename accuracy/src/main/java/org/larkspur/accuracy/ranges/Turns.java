@@ -27,6 +27,7 @@ final class Turns {
     private boolean refuted;
     private boolean hadDigits;
     private double noise;
+    private long noisyBroadcasts;
 
     /** Counts a turn whose recipe rests on an earlier turn. Returns whether it is past those that are checked in full. */
     boolean nextIsLate() {
@@ -48,6 +49,22 @@ final class Turns {
         }
         lastBroadcasts = broadcasts;
         return settled;
+    }
+
+    /**
+     * Hears of the recipe of each turn. Returns whether more of its broadcast values are nothing but rounding than in the turn
+     * before. One that is so in every turn, as the means of centred columns are, is not worth a slow pass in each.
+     */
+    boolean hasNewNoiseIn(RangeCheck check) {
+        long before = noisyBroadcasts;
+        noisyBroadcasts = check.steps().stream()
+                .filter(step -> step.isRanged() && mayAllBeZero(step.ends()))
+                .count();
+        return seen && noisyBroadcasts > before;
+    }
+
+    private static boolean mayAllBeZero(Matrix ends) {
+        return IntStream.range(0, ends.cols()).allMatch(cell -> ends.get(0, cell) <= 0 && ends.get(1, cell) >= 0);
     }
 
     private static boolean areWithin(double distance, double[] now, double[] before) {

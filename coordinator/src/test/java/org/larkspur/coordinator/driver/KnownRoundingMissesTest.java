@@ -50,11 +50,14 @@ class KnownRoundingMissesTest {
     }
 
     @Test
-    @KnownIssue("R7: an index that a loop carries is checked only if a comparison has tied")
+    @KnownIssue("R7: the place of an extreme that a loop carries is left to the perturbed runs")
     void aTieInACarriedIndexIsRefused() {
         assertRefused("""
                 v = matrix('1 2 3', 3, 1); e = 1; B = 1
-                for (i in 1:4) { e = e - (d + 1) / 4; B = B + as.scalar(v[1 + ceil(abs(e - 5 * tie)), 1]) }
+                for (i in 1:4) {
+                  e = e - (d + 1) / 4; j = rowIndexMin(cbind(as.matrix(abs(e - 5 * tie)), as.matrix(tie / 20)))
+                  B = B + as.scalar(v[as.scalar(j), 1])
+                }
                 """);
     }
 
@@ -70,7 +73,7 @@ class KnownRoundingMissesTest {
     @KnownIssue("R7: what the other arms change only inside themselves is not compared")
     void aValueThatOnlyTheOtherArmsUseIsFollowed() {
         assertRefused("""
-                k = 0; B = 1; for (i in 1:12) if (d == tie) { k = k + 1; if (k == 7) B = 2; if (k == 8) B = 1 }
+                k = 0; B = 1; for (i in 1:12) if (d == tie) { k = k + 2 ^ i; B = 1 + (k == 2 ^ 3 + 2 ^ 7 + 2 ^ 9) }
                 """);
     }
 
@@ -78,7 +81,7 @@ class KnownRoundingMissesTest {
     @KnownIssue("R7: the sites do not check the clamps of a loop's late turns")
     void aClampInTheRowsOfOneLateTurnIsRefused() {
         assertRefused("""
-                B = 1; for (i in 1:9) B = B + 1e12 * mean(max(B * p * (d - 2 * tie + (i - 9)), 0)) + mean(p)
+                B = 1; for (i in 1:9) B = B + 1e12 * mean(max(B * p * (d - 2 * tie + i - 8) - B * p, 0)) + mean(p)
                 """);
     }
 
@@ -86,16 +89,8 @@ class KnownRoundingMissesTest {
     @KnownIssue("R7: in a late turn, a difference from an exponential is not taken to cancel")
     void aPoleBehindAnExponentialInOneLateTurnIsRefused() {
         assertRefused("""
-                B = 1; for (i in 1:9) B = B + mean(p + 0 / (exp(B * (d + (i - 9)) / 100 * p / p) - exp(B * tie / 10)))
-                """);
-    }
-
-    @Test
-    @KnownIssue("R7: a cell of a large product of two matrices that is whole at every site is taken for exact")
-    void aLargeWholeTableThatIsMagnifiedIsRefused() {
-        assertRefused("""
-                G = t(cbind(tiny, matrix(0, nrow(X), 299))) %*% cbind(tiny > 0, tiny > 1)
-                B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)
+                B = 1
+                for (i in 1:9) B = B + mean(p + 0 / (exp(B * (d + i - 8) / 100 * p / p) - exp(B * (1 + 10 * tie) / 100 * p / p)))
                 """);
     }
 

@@ -118,6 +118,14 @@ class LateTiesTest {
     }
 
     @Test
+    void aLargeWholeTableThatIsMagnifiedIsRefused() {
+        assertRefused("""
+                G = t(cbind(tiny, matrix(0, nrow(X), 299))) %*% cbind(tiny > 0, tiny > 1)
+                B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)
+                """);
+    }
+
+    @Test
     void aWholeProductThatIsMagnifiedIsRefused() {
         assertRefused("B = 2 + 1e7 * (t(tiny) %*% (tiny > 0) - nrow(X) / 2)");
     }
@@ -150,6 +158,70 @@ class LateTiesTest {
         scripts.assertRight(script);
 
         assertThat(consortium.roundTrips).isGreaterThan(trips);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"1 + ceil(abs(e - 5 * tie))", "2 - abs(e - 5 * tie) + tie / 11", "round(1.5 + e - 5 * tie)"})
+    void aCarriedIndexThatIsRoundedAtATieIsRefused(String index) {
+        assertRefused("""
+                v = matrix('1 2 3', 3, 1); e = 1; B = 1
+                for (i in 1:4) { e = e - (d + 1) / 4; B = B + as.scalar(v[%s, 1]) }
+                """.formatted(index));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "v = seq(1, 50); e = 1; B = 0; for (i in 1:60) { e = e / 2 + mean(p); B = B + v[ceil(3 * e), 1] + v[e, 1] }",
+                "G = t(X) %*% X; c = t(X) %*% p; B = 0 * c; for (i in 1:80) { g = c - G %*% B"
+                        + "; j = as.integer(as.scalar(rowIndexMax(t(abs(g))))); B[j, 1] = B[j, 1] + g[j, 1] / G[j, j] }"
+            })
+    void aCarriedIndexThatIsClearOrConvergesIsReturned(String script) throws InterruptedException {
+        scripts.assertRight(script);
+    }
+
+    @Test
+    void aCountThatOnlyTheOtherArmsKeepIsFollowed() {
+        assertRefused(
+                "k = 0; B = 1; for (i in 1:12) if (d == tie) { k = k + 1; if (k == 7) B = 2; if (k == 8) B = 1 }");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1e12 * mean(max(B * p * (d - 2 * tie + (i - 9)), 0)) + mean(p)",
+                "mean(p + 1e12 * max(B * p * (d - 2 * tie + (i - 9)), 0))",
+                "mean(p + 0 / (exp(B * (d + (i - 9)) / 100 * p / p) - exp(B * tie / 10)))"
+            })
+    void aLateTurnThatBroadcastsOnlyRoundingIsCheckedInFull(String term) {
+        assertRefused("B = 1; for (i in 1:9) B = B + " + term);
+    }
+
+    @Test
+    void roundingThatEveryTurnBroadcastsIsNotCheckedInEach() throws InterruptedException {
+        scripts.assertRight("B = 0.1; for (i in 1:20) B = B + mean(max(min(p - d - B, 1), -1)) / 10");
+
+        assertThat(consortium.rangeChecks).as("five turns at each lender").isLessThanOrEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "z = round(d - 2 * tie); B = 2 + mean(p * (x / z > 0))",
+                "z = 0 * (abs(d - tie) - tie / 20); B = 2 + mean(p * (1 / (x * z) > 0))",
+                "z = round(d - 2 * tie); B = 2 + mean(p * ((x * z) ^ (-1) > 0))"
+            })
+    void theSignOfABroadcastZeroIsRefused(String script) {
+        assertRefused(script);
+    }
+
+    @Test
+    void aBroadcastZeroWhoseSignDoesNotShowIsReturned() throws InterruptedException {
+        scripts.assertRight("""
+                z = 0 * (d - 2 * tie)
+                B = mean(p * z == 0) + mean(1 / (p + z)) + mean(atan(p / abs(z))) + mean(ifelse(z == 0, 1, p / z))
+                """);
     }
 
     private void assertRefused(String script) {

@@ -54,11 +54,37 @@ class SeeminglyExactTest {
         onAConstant(0.1).assertRight("B = 1 + sd(C)");
     }
 
-    @Test
-    @KnownIssue("R7: two spellings of one sum are computed alike, and so tie exactly, though NumPy rounds them apart")
-    void twoSpellingsOfOneSumNeedNotTie() {
-        scripts.assertFails(
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "w = matrix('0.1 0.2 0.3', 3, 1); B = 1 + sum(rowSums(X * t(w)) != X %*% w)",
+                "w = t(colMeans(X)); B = 1 + sum(rowSums(X * t(w)) != X %*% w)",
+                "w = t(colMeans(X)); B = 1 + (mean(rowSums(X * t(w))) == mean(X %*% w))",
+                "B = 1 + (sum(X) == sum(rowSums(X)))"
+            })
+    void twoSpellingsOfOneSumNeedNotTie(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "w = matrix('1 2 5', 3, 1); R = round(X); B = 1 + sum(rowSums(R * t(w)) != R %*% w)",
+                "w = t(colMeans(X)); B = 1 + (max(abs(rowSums(X * t(w)) - X %*% w)) < 1e-9)",
+                "w = t(colMeans(X)); B = 1 + sum(abs(rowSums(X * t(w)) - X %*% w) > 1e-9)",
+                "w = t(colMeans(X)); B = 1 + sum(rowSums(X * t(w)) == rowSums(X * t(w)))",
+                "B = (sum(round(X)) == sum(rowSums(round(X)))) + (sum(X) == sum(X)) + (abs(sum(X) - sum(rowSums(X))) < 1e-9)"
+            })
+    void spellingsThatAreExactOrAlikeOrGivenAMarginAreReturned(String script) throws InterruptedException {
+        scripts.assertRight(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(a == max(b))", "(max(abs(a - b)) == 0)"})
+    @KnownIssue("R7: two spellings of one sum tie exactly if an aggregate lies between them and their comparison")
+    void twoSpellingsNeedNotTieAcrossAnAggregate(String test) {
+        scripts.assertFails(
+                "w = matrix('0.1 0.2 0.3', 3, 1); a = rowSums(X * t(w)); b = X %*% w; B = 1 + " + test,
                 ErrorCode.NUMERICALLY_UNSTABLE);
     }
 

@@ -13,6 +13,8 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ranges.LooseZeros;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -70,11 +72,14 @@ public final class RangeTracker {
 
         private boolean restsOnLoop;
 
-        /** Whether it has a kink from a comparison that came to a tie at once. */
+        /** Whether it has a kink from a comparison or a rounding that came to a tie at once. */
         private boolean tied;
 
         /** Whether a zero in it may have the other sign in another engine. */
         private boolean hasLooseZero;
+
+        /** Of a recipe or its aggregate: a bit for each {@link Spelling} in it, which its lineage does not tell. */
+        private int spellings;
 
         private Track(Object instruction, Operands operands, LoopCut loopCut, long loop, long turn, long seed) {
             this.instruction = instruction;
@@ -124,6 +129,24 @@ public final class RangeTracker {
         turn += endsTurn ? 1 : 0;
     }
 
+    /** Ways to write a sum that give the same recipe as another way. Other engines round the two apart. */
+    public enum Spelling {
+        /** {@code rowSums(X * t(w))}, which becomes {@code X %*% w}. */
+        ROW_SUMS,
+        /** {@code sum(X)}, which becomes {@code sum(rowSums(X))}. */
+        ALL_CELLS
+    }
+
+    /** The recipe's aggregates are then not taken for the same values as those of another spelling. */
+    public void spell(Lazy<RowExpr> recipe, Spelling spelling) {
+        recipe.track.spellings |= 1 << spelling.ordinal();
+    }
+
+    /** Hears of a product that the script wrote as {@link Spelling#ROW_SUMS}. */
+    public void sumsRowsBy(RowOp product) {
+        observer.sumsRowsBy(product);
+    }
+
     Track newTrack() {
         LoopCut cut = inLoop ? cuts.computeIfAbsent(instruction, _ -> new LoopCut()) : null;
         return new Track(instruction, operands, cut, loops, turn, mix(0, ++seeds));
@@ -146,6 +169,9 @@ public final class RangeTracker {
                                     ? Optional.of(
                                             samplesOf(node.inputs[i], track).errors())
                                     : Optional.empty());
+                    if (hasLooseZero(node.inputs[i])) {
+                        observer.broadcastsLooseZero(sent);
+                    }
                 }
             }
         } else if (node.value instanceof Matrix result) {
@@ -163,7 +189,7 @@ public final class RangeTracker {
         }
     }
 
-    /** If the node compares two numbers in a loop, and they have come to a tie at once: their ranges, which are not cut. */
+    /** If the node compares or rounds numbers in a loop, and they have come to a tie at once: their ranges, which are not cut. */
     private Optional<RangedMatrix[]> atATie(Lazy<?> node) {
         if (!(node.track.inLoop
                 && node.recipe instanceof RangeRule.Ruled ruled
@@ -171,11 +197,13 @@ public final class RangeTracker {
             return Optional.empty();
         }
         RangedMatrix[] sides = inputsOf(node, input -> rangesOf(input, input.track));
-        boolean tied = approaches
-                .computeIfAbsent(node.track.instruction, _ -> new Approach())
-                .tiesAtOnce(sides[0].full().get(0), sides[1].full().get(0));
+        boolean tied = approachOf(node.track).tiesAtOnce(ruled.operator(), sides);
         node.track.tied |= tied;
         return tied ? Optional.of(sides) : Optional.empty();
+    }
+
+    private Approach approachOf(Track track) {
+        return approaches.computeIfAbsent(track.instruction, _ -> new Approach());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -273,7 +301,7 @@ public final class RangeTracker {
         RangedMatrix ranges = observer.aggregate(
                 fragment, node.value, new RangeObserver.Place(node.line, track.inLoop, track.restsOnLoop));
         track.origin =
-                ranges.isExact() ? 0 : mix(track.origin, fragment.lineage().a());
+                ranges.isExact() ? 0 : mix(track.origin, fragment.lineage().a() + track.spellings);
         boolean symmetric =
                 fragment instanceof Fragment.Cross cross && cross.left().equals(cross.right());
         track.ranges = ranges.isExact()
@@ -286,6 +314,9 @@ public final class RangeTracker {
     private static Track inherited(Lazy<?> node) {
         Track track = node.track;
         for (Lazy<?> input : node.inputs) {
+            if (input.kind == Lazy.Kind.DESCRIBED && input.track != null) {
+                track.spellings |= input.track.spellings;
+            }
             if (originOf(input) != 0) {
                 track.origin = mix(track.origin, input.track.origin);
                 track.restsOnLoop |= input.track.isCarriedTo(track);
@@ -336,10 +367,12 @@ public final class RangeTracker {
         Track here = newTrack();
         graph.check(
                 () -> {
-                    if (node.track.isCarriedTo(here) && !node.track.tied) {
+                    RangedMatrix ranges = rangesOf(node, here);
+                    if (node.track.isCarriedTo(here)
+                            && !node.track.tied
+                            && !(ranges.size() == 1 && approachOf(here).tiesAtOnce(UnaryOp.FLOOR, ranges))) {
                         return true;
                     }
-                    RangedMatrix ranges = rangesOf(node, here);
                     for (int cell = 0; cell < ranges.size(); cell++) {
                         Range full = ranges.full().get(cell);
                         boolean kinked = !(ranges.kink().get(cell).width() <= LoopCut.FORGOTTEN * full.size());
