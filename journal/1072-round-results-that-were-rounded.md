@@ -16,3 +16,5 @@ A function's result is exact only if it is whole or its argument is zero.
 Two spellings of one sum can become one recipe before any run sees them: `rowSums(X * t(w))` and `X %*% w`, or `sum(X)` and `sum(rowSums(X))`. They then tie exactly, as they do in exact arithmetic,
 while NumPy rounds them apart. A script that tests them for equality gets that tie. Telling them apart needs the spelling in each recipe's lineage, which has not been tried.
 `twoSpellingsOfOneSumNeedNotTie` is expected to fail.
+
+[1282](1282-two-spellings-of-one-sum.md) has since fixed that test's script, and says what is left.

@@ -19,3 +19,5 @@ and `BothArms` runs the other arm.
   one particular value: `KnownRoundingMissesTest.aTieThatALoopClosesInOnIsRefused`.
 - **One of many tied turns.** A vector that is scaled back to length 1 ties in every turn. Eight of them are followed, and each alone.
 - **An index that a loop carries** is still left to the perturbed runs.
+
+[1280](1280-an-index-that-a-loop-rounds.md) and [1286](1286-ties-in-loops-that-stay-open.md) have the later attempts at these.

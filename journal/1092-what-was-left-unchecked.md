@@ -20,3 +20,5 @@ Instructions that were run on a wrong guess at a branch are kept out of the chec
 - What an arm changes may be used only inside such arms, and matter on some combinations but not on all arms at once. Only following every path would show that.
 - The sign of a zero in the rows, which [`1251`](1251-the-sign-of-a-zero-in-the-rows.md) has since fixed.
 - The thorough check is a sample too. Refusing instead would fail a job for its approval's age or for its size, though nothing suggests that it is unstable. A job whose aggregates do not fit the history gets no further runs, since it has the least room for them.
+
+[1285](1285-a-count-kept-in-the-other-arms.md) has since narrowed the first.

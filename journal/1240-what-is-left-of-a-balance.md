@@ -21,3 +21,5 @@ Under approved scripts, which list no such count, it may now be refused.
 If the small term has stored fractions that add up to a whole number, no table tells it from a term of whole numbers, which the balance would have left exact.
 To refuse both would refuse sums of whole numbers that have one answer. `fractionsWithAWholeSumAreRoundedByABalance` is expected to fail.
 A result of exactly zero still [passes for exact](../docs/accuracy.md#what-it-can-miss).
+
+[1287](1287-fractions-with-a-whole-sum.md) has the attempt that failed.

@@ -18,3 +18,5 @@ Each has a test in `KnownRoundingMissesTest`.
 - A difference from an exponential or a sigmoid is not taken to cancel, or `log(1 - p)` would need the slow pass in every turn of every logistic fit.
 - A clamp in a late turn. It moves a value by no more than its rounding, so it matters only if the script magnifies that.
 - A carried index that jumps without a comparison, as by `ceil` or `rowIndexMin`. A cut range is too wide to judge it.
+
+[1280](1280-an-index-that-a-loop-rounds.md) and [1281](1281-a-late-turn-that-broadcasts-rounding.md) have since narrowed these.

@@ -13,3 +13,5 @@
 ## What remains
 
 A zero that the centre computes and broadcasts reaches the sites as an exact one. The perturbed runs refused each such script that was tried.
+
+[1283](1283-the-sign-of-a-broadcast-zero.md) has a script that they passed, and the fix.

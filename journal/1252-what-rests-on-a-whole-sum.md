@@ -16,3 +16,5 @@ A table of up to 256 cells is treated as a product with a vector is.
 ## What remains
 
 A larger table, whose slow pass grows with the square of its columns: `KnownRoundingMissesTest.aLargeWholeTableThatIsMagnifiedIsRefused`.
+
+[1284](1284-a-whole-cell-of-a-large-table.md) has since raised the limit.

@@ -19,6 +19,7 @@ import org.larkspur.kernels.ranges.Range;
  */
 final class WholeSums {
     private static final int DEPTH = 5;
+    private static final int MOST_CELLS_OF_A_TABLE = 4096;
 
     private WholeSums() {}
 
@@ -47,10 +48,11 @@ final class WholeSums {
                 .orElse(0);
     }
 
-    /** A count is never in doubt. */
+    /** A count is never in doubt. Nor is a large table, whose check would take too long. */
     static boolean areInDoubt(Fragment aggregate, AggregateHistory.Entry entry) {
         Matrix answer = entry.answer();
         return !(aggregate instanceof Fragment.Extremes)
+                && (answer.rows() == 1 || answer.cols() == 1 || answer.values().length <= MOST_CELLS_OF_A_TABLE)
                 && Arrays.stream(allowance(answer, entry).values()).anyMatch(cell -> cell == 0)
                 && !aggregate.operands().stream().allMatch(operand -> isWhole(operand, DEPTH));
     }

@@ -95,6 +95,15 @@ class KnownRoundingMissesTest {
     }
 
     @Test
+    @KnownIssue("R7: a cell of a large product of two matrices that is whole at every site is taken for exact")
+    void aLargeWholeTableThatIsMagnifiedIsRefused() {
+        assertRefused("""
+                G = t(cbind(tiny, matrix(0, nrow(X), 2099))) %*% cbind(tiny > 0, tiny > 1)
+                B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)
+                """);
+    }
+
+    @Test
     @KnownIssue("R7: an error is relative to the whole output")
     void aSmallCellThatIsOnlyRoundingIsRefused() {
         assertRefused("B = rbind(as.matrix(1), as.matrix(d))");

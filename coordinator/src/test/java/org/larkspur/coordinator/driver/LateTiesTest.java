@@ -118,7 +118,7 @@ class LateTiesTest {
     }
 
     @Test
-    void aLargeWholeTableThatIsMagnifiedIsRefused() {
+    void aWholeTableOfHundredsOfCellsThatIsMagnifiedIsRefused() {
         assertRefused("""
                 G = t(cbind(tiny, matrix(0, nrow(X), 299))) %*% cbind(tiny > 0, tiny > 1)
                 B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)
