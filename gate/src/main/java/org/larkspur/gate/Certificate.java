@@ -34,6 +34,12 @@ public final class Certificate {
     /** A shift is taken off each batch's sum, and may cancel so much of it. Beyond that, each term is shifted by itself. */
     private static final double MOST_CANCELLATION = 1 << 12;
 
+    /**
+     * Under weights that mostly have one sign, a batch's raw sum grows with its rows, and is rounded at that size. The accuracy
+     * check allows only for the size of the shifted terms, so such a sum may cancel far less.
+     */
+    private static final double MOST_ONE_SIDED_CANCELLATION = 8;
+
     private final Rules rules;
     private final SideEvidence side;
     private final ColumnRanges ranges;
@@ -119,12 +125,17 @@ public final class Certificate {
             return IN_DOUBT;
         } else if (shift == rawShift) {
             return ofUnshifted(col);
-        } else if (margin * Math.abs(shift) * weights.mass() > MOST_CANCELLATION * sums.mass(col)) {
+        } else if (cancelsTooMuch(margin * Math.abs(shift), sums.mass(col))) {
             return IN_DOUBT;
         }
         boolean rawProved = rawContributing(col) >= rules.threshold()
                 && isUndominated(col, rawShift, sums.rawBatches(), stack.rawSample(), margin);
         return rawProved && provablyVaried(col) ? rules.threshold() : IN_DOUBT;
+    }
+
+    private boolean cancelsTooMuch(double shift, double massOfBatches) {
+        return shift * weights.mass() > MOST_CANCELLATION * massOfBatches
+                || shift * Math.abs(weights.sum()) > MOST_ONE_SIDED_CANCELLATION * massOfBatches;
     }
 
     /** The terms are the weights times a constant, so the weights' own exact evidence decides. */

@@ -33,7 +33,11 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     FusedConsumer(Request request, Cohort cohort, List<Summation> sums, List<RowExpr> operands) {
         List<RowExpr> roots = new ArrayList<>();
         sums.forEach(sum -> roots.addAll(sum.roots()));
-        this.program = RowProgram.compile(request, cohort, roots, operands);
+        List<RowExpr> compared = sums.stream()
+                .filter(ExtremeSearch.class::isInstance)
+                .flatMap(search -> search.roots().stream())
+                .toList();
+        this.program = RowProgram.compile(request, cohort, roots, operands, compared);
         this.sums = sums;
         this.derived = new LinkedHashSet<>(program.derivedTables());
         sums.forEach(sum -> sum.derivedTable().ifPresent(derived::add));

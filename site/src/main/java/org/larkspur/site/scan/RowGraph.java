@@ -28,6 +28,7 @@ final class RowGraph {
     private final Map<RowExpr, ColumnView> literal;
     private final Request request;
     private final Splitter splitter;
+    private final ExactScores exactScores;
     private final List<RowExpr> all;
 
     /** Null until a wide filter needs it. */
@@ -54,14 +55,18 @@ final class RowGraph {
         }
     }
 
-    /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
-    RowGraph(Request request, List<RowExpr> roots, List<RowExpr> alongside) {
+    /**
+     * @param alongside expressions whose values are not wanted, but whose keeps and filters are
+     * @param compared the roots whose values are compared, and not added up
+     */
+    RowGraph(Request request, List<RowExpr> roots, List<RowExpr> alongside, List<RowExpr> compared) {
         this.request = request;
         all = new ArrayList<>(roots);
         all.addAll(alongside);
         List<RowExpr> nodes = RowExpr.inputsFirst(all);
         views = ViewFinder.among(nodes);
         splitter = new Splitter(request, views);
+        exactScores = new ExactScores(nodes, compared);
         literal = LiteralViews.among(nodes, views, request);
         nodes.forEach(node -> add(node, literal.get(node)));
         roots.forEach(root -> of(root).root = true);
@@ -109,7 +114,7 @@ final class RowGraph {
             value.split = Optional.of(input)
                     .filter(_ -> tame(factor))
                     .map(splitter::split)
-                    .filter(split -> !split.folded().isEmpty())
+                    .filter(split -> !split.folded().isEmpty() && exactScores.allows(split, value.node, factor))
                     .orElseGet(() -> new Splitter(request, literal).whole(input));
             inputs = new ArrayList<>();
             for (Split.Piece piece : value.split.rest()) {

@@ -49,21 +49,30 @@ public final class RowProgram {
         this.sharedBytes = sharedBytes;
     }
 
-    /** @throws Declined if the program is too large, or recalls a value that is not held */
+    /**
+     * For values that are compared, such as filters.
+     *
+     * @throws Declined if the program is too large, or recalls a value that is not held
+     */
     public static RowProgram compile(Request request, Cohort cohort, List<RowExpr> roots) {
-        return compile(request, cohort, roots, List.of());
+        return compile(request, cohort, roots, List.of(), roots);
     }
 
     /** @param alongside expressions whose values are not wanted, but whose keeps and filters are */
     public static RowProgram compile(Request request, Cohort cohort, List<RowExpr> roots, List<RowExpr> alongside) {
-        return new RowCompiler(
-                        request, request.nameOf(cohort), new RowGraph(request, roots, alongside), VectorFunctions::map)
-                .compile(roots);
+        return compile(request, cohort, roots, alongside, List.of());
+    }
+
+    /** @param compared the roots whose values are compared, and not added up */
+    static RowProgram compile(
+            Request request, Cohort cohort, List<RowExpr> roots, List<RowExpr> alongside, List<RowExpr> compared) {
+        RowGraph graph = new RowGraph(request, roots, alongside, compared);
+        return new RowCompiler(request, request.nameOf(cohort), graph, VectorFunctions::map).compile(roots);
     }
 
     /** For all the rows of a dataset. It is slower, but unless it has a product, every pass gives the same bits. */
     static RowProgram repeatable(Request request, DatasetName base, List<RowExpr> roots) {
-        RowGraph graph = new RowGraph(request, roots, List.of());
+        RowGraph graph = new RowGraph(request, roots, List.of(), List.of());
         return new RowCompiler(request, request.nameOf(Cohort.allOf(base)), graph, VectorFunctions::mapByDefinition)
                 .compile(roots);
     }

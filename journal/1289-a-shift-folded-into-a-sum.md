@@ -1,0 +1,12 @@
+# A shift folded into a sum (B1)
+
+**How it showed.** A tester of the language took `colMeans(X - mu)` of 200,000 rows and eight columns near 700, with the means as literals. A cell was 6.6e-9 off, and was said to be within 1.5e-10.
+
+**Cause.** The shift was taken off each batch's raw sum, which is rounded at the size of the raw cells times the batch's rows. The perturbed runs move a sum only by the last places of the shifted terms.
+
+**Fix.** A cell is summed term by term if the shift, times the sum of the weights, is over eight times the magnitudes of the shifted batches (`Certificate`).
+Residuals have both signs and add up to little, so the gradient of a fit that is near its end is still stacked.
+
+**Test.** `FoldedRoundingTest.aSumOfShiftedCellsIsNotRoundedAtTheSizeOfTheRawOnes`.
+
+**Cost.** A plain or weighted sum of shifted columns takes the exact count, which may be a second pass at the site. So may the first turns of a descent on standardized columns. It takes no round trip more.

@@ -1,0 +1,131 @@
+package org.larkspur.site.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.larkspur.algebra.BinaryOp.*;
+import static org.larkspur.site.scan.Lender.*;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** Folding a shift or a scale into a product must not round what the script's own order leaves exact. */
+class FoldedRoundingTest {
+    private static final int ROWS = 6_000;
+    private static final int COLS = 10;
+    private static final int MONTHS = 0;
+    private static final int BUREAU = 1;
+    private static final int AGE = 2;
+
+    private final Random random = new Random(1);
+    private Lender lender;
+    private RowExpr loans;
+
+    @BeforeEach
+    void open(@TempDir Path spill) {
+        Matrix cells = table(ROWS, COLS, (_, col) -> switch (col) {
+            case MONTHS -> 12 * (1 + random.nextInt(7));
+            case BUREAU -> 585 + random.nextInt(30);
+            case AGE -> 10 + random.nextInt(50);
+            default -> random.nextInt(3);
+        });
+        lender = new Lender(Map.of(LOANS, cells), spill);
+        loans = lender.read(LOANS);
+    }
+
+    @AfterEach
+    void close() {
+        lender.close();
+    }
+
+    @Test
+    void wholePointsOnScaledColumnsGiveWholeScores() {
+        RowExpr inYears = loans.zip(DIVIDE, RowExpr.constant(table(1, COLS, (_, col) -> col == MONTHS ? 12 : 1)));
+        RowExpr score = inYears.times(new Matrix(COLS, 1, new double[] {-7, 0, 0, 3, -1, 4, 1, -2, 5, 1}));
+        RowExpr byHand = zip(inYears.select(MONTHS), MULTIPLY, -7)
+                .zip(ADD, loans.times(new Matrix(COLS, 1, new double[] {0, 0, 0, 3, -1, 4, 1, -2, 5, 1})));
+
+        assertTiesHoldAt(score, -11);
+        lender.assertAnswers(
+                new Fragment.Sums(EVERYONE, zip(score.zip(SUBTRACT, byHand).map(UnaryOp.ABS), MULTIPLY, 1e12)));
+    }
+
+    @Test
+    void aLoneTermOfAShiftedColumnIsRoundedOnce() {
+        for (double weight : new double[] {0.3, 0.7, 1.1}) {
+            assertTiesHoldAt(zip(loans, SUBTRACT, 34.9375).times(only(AGE, weight)), (35 - 34.9375) * weight);
+        }
+    }
+
+    @Test
+    void aLoneTermOfAColumnWithAPivotIsRoundedOnce() {
+        for (int points = 590; points < 610; points++) {
+            assertTiesHoldAt(loans.times(only(BUREAU, 0.7)), points * 0.7);
+        }
+    }
+
+    @Test
+    void anExtremeHasTheBitsThatAComparisonSees() {
+        for (double weight : new double[] {0.3, 0.7, 0.9, 1.1}) {
+            RowExpr score = zip(loans, SUBTRACT, 58.9375).times(only(AGE, weight));
+
+            assertThat(first(new Fragment.Extremes(EVERYONE, score, true))).isEqualTo((59 - 58.9375) * weight);
+        }
+    }
+
+    @Test
+    void aKeptScoreHasTheBitsThatALaterComparisonNeeds() {
+        RowExpr score = zip(loans, SUBTRACT, 34.9375).times(only(AGE, 0.3));
+        double cut = (35 - 34.9375) * 0.3;
+        Fragment keeping = new Fragment.Sums(EVERYONE, score.kept().map(UnaryOp.SIGMOID));
+        lender.assertRight(
+                lender.submit(ATTEMPT, Set.of(score.lineage()), keeping).join().getFirst(),
+                new Fragment.Sums(EVERYONE, score.map(UnaryOp.SIGMOID)));
+
+        lender.assertRight(
+                lender.ask(new Fragment.Sums(EVERYONE, zip(score.recalled(), EQUAL, cut))),
+                new Fragment.Sums(EVERYONE, zip(score, EQUAL, cut)));
+    }
+
+    /** The raw cells are some fifteen times the shifted ones, and a batch of them is far larger still. */
+    @Test
+    void aSumOfShiftedCellsIsNotRoundedAtTheSizeOfTheRawOnes(@TempDir Path spill) {
+        Matrix cells = table(ROWS, 8, (_, _) -> Math.rint(7000 + 460 * random.nextGaussian()) / 10);
+        try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
+            Fragment sums = new Fragment.Sums(EVERYONE, zip(other.read(LOANS), SUBTRACT, 700.01));
+            double[] found = ((Cells) other.answer(sums)).values().values();
+            for (int col = 0; col < found.length; col++) {
+                int at = col;
+                BigDecimal exact = IntStream.range(0, ROWS)
+                        .mapToObj(row -> new BigDecimal(cells.get(row, at) - 700.01))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add);
+                assertThat(found[col]).isCloseTo(exact.doubleValue(), within(1e-11));
+            }
+        }
+    }
+
+    private void assertTiesHoldAt(RowExpr score, double cut) {
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, zip(score, GREATER, cut)));
+        lender.assertAnswers(new Fragment.Sums(where(zip(score, GREATER_OR_EQUAL, cut)), loans.select(AGE)));
+    }
+
+    private double first(Fragment fragment) {
+        return ((Cells) lender.answer(fragment)).values().get(0, 0);
+    }
+
+    private static Matrix only(int col, double weight) {
+        return table(COLS, 1, (row, _) -> row == col ? weight : 0);
+    }
+}
