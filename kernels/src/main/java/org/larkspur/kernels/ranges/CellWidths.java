@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.kernels.dense.CompensatedSum;
 
 /** How far the ranges of some rows could move each cell of an aggregate. */
 public final class CellWidths {
@@ -23,6 +24,11 @@ public final class CellWidths {
     private final double[] sizes;
 
     private final boolean[] rounds;
+
+    /** Only for full ranges of sums: the total of the terms as they were written, and what its additions have lost. */
+    private final double[] sums;
+
+    private final double[] carries;
 
     /** For sums, the total of the rows' reaches. For maxima, the greatest high end. */
     private final double[] upper;
@@ -46,6 +52,8 @@ public final class CellWidths {
         lower = new double[direction == 0 ? 0 : cols];
         sizes = new double[full || byShare ? upper.length : 0];
         rounds = new boolean[sizes.length];
+        sums = new double[full && direction == 0 ? upper.length : 0];
+        carries = new double[sums.length];
         lostRows = new boolean[fragment.resultRows()];
         lostCols = new boolean[cols];
         Arrays.fill(upper, direction == 0 ? 0 : Double.NEGATIVE_INFINITY);
@@ -98,6 +106,9 @@ public final class CellWidths {
                 double rightReach = endsOf(right).get(y + j).radiusAbout(rightValue);
                 double reach = reachOf(leftValue, leftReach, rightValue, rightReach);
                 upper[cell] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
+                if (sums.length > 0) {
+                    addToSum(cell, leftValue * rightValue);
+                }
                 if (sizes.length > 0) {
                     double size = Double.isFinite(leftValue) && Double.isFinite(rightValue)
                             ? Math.abs(leftValue * rightValue)
@@ -109,6 +120,12 @@ public final class CellWidths {
                 }
             }
         }
+    }
+
+    private void addToSum(int cell, double term) {
+        double after = sums[cell] + term;
+        carries[cell] += CompensatedSum.lost(sums[cell], term, after);
+        sums[cell] = after;
     }
 
     /** Of a product. One with a sure infinity is sure too, if the other factor's sign is. */
@@ -148,6 +165,10 @@ public final class CellWidths {
             sizes[cell] += other.sizes[cell];
             rounds[cell] |= other.rounds[cell];
         }
+        for (int cell = 0; cell < sums.length; cell++) {
+            addToSum(cell, other.sums[cell]);
+            carries[cell] += other.carries[cell];
+        }
         for (int row = 0; row < lostRows.length; row++) {
             lostRows[row] |= other.lostRows[row];
         }
@@ -172,6 +193,21 @@ public final class CellWidths {
             }
         }
         return undecidedFilter;
+    }
+
+    /**
+     * Whether a finite sum as it was written is further than the allowance from the scan's. The scan regroups its terms, and may
+     * so round one whose full range is a point, as when it takes {@code x * (1 / 49)} for {@code x / 49}.
+     */
+    public boolean disagreeWith(Matrix scanned, Matrix allowance) {
+        double[] allowed = allowance.values();
+        for (int cell = 0; cell < sums.length; cell++) {
+            double apart = Math.abs(sums[cell] + carries[cell] - scanned.values()[cell]);
+            if (Double.isFinite(apart) && apart > coarse(allowed[allowed.length == 1 ? 0 : cell])) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static double coarse(double allowance) {

@@ -16,6 +16,7 @@ final class CheckGroup {
 
     private static final int FLOPS_OF_A_CELL = 4;
     private static final int BYTES_OF_A_CELL = 17;
+    private static final int BYTES_OF_A_FULL_CELL = 33;
 
     /** Only a check that is alone may exceed these, so company never makes one too large for a pass. */
     private static final long MOST_BYTES = 8L << 20;
@@ -55,7 +56,7 @@ final class CheckGroup {
     }
 
     private long bytesAddedBy(RangeCheck check, RangedRecipe recipe) {
-        return BYTES_OF_A_CELL * cellsOf(check)
+        return (check.scope() == RangeCheck.Scope.FULL ? BYTES_OF_A_FULL_CELL : BYTES_OF_A_CELL) * cellsOf(check)
                 + newSteps(recipe)
                         .mapToLong(cost -> ROWS_AT_ONCE * cost.bytesPerRow() + cost.bytes())
                         .sum();

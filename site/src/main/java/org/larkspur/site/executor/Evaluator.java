@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
@@ -188,13 +190,17 @@ public final class Evaluator implements AutoCloseable {
         List<RangeCheck> cleared = work.checks().stream()
                 .filter(check -> verdicts[work.fragments().indexOf(check.fragment())] instanceof Cleared)
                 .toList();
+        // A failed check replaces its fragment's verdict while other groups are still running.
+        Verdict[] judged = verdicts.clone();
+        Function<RangeCheck, Matrix> values =
+                check -> ((Cells) judged[work.fragments().indexOf(check.fragment())].answer()).values();
         for (CheckGroup group : CheckGroup.of(cleared)) {
             running.add(plans.add(
                             group.checks().stream()
                                     .map(RangeCheck::fragment)
                                     .distinct()
                                     .toList(),
-                            () -> RangeConsumer.run(passes, request, group)
+                            () -> RangeConsumer.run(passes, request, group, values)
                                     .thenAccept(failed -> decline(
                                             indices.apply(failed),
                                             Declined.because(Refusal.ROUNDING_DECIDES),

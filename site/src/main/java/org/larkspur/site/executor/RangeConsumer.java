@@ -55,17 +55,26 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
         this.program = RowProgram.compile(request, cohort, scanned);
     }
 
-    /** Gives the checks that fail. */
-    static CompletableFuture<List<RangeCheck>> run(Scan scan, Request request, CheckGroup group) {
+    /**
+     * Gives the checks that fail.
+     *
+     * @param cleared gives the value that would leave for a check's fragment
+     */
+    static CompletableFuture<List<RangeCheck>> run(
+            Scan scan, Request request, CheckGroup group, Function<RangeCheck, Matrix> cleared) {
         Request own = request.keepingNothing();
         List<RangeCheck> checks = group.checks();
         RangeConsumer consumer = new RangeConsumer(own, checks);
         return scan.submit(own, consumer.cohort, consumer)
                 .thenApply(_ -> IntStream.range(0, checks.size())
                         .filter(i -> consumer.totals != null
-                                && consumer.totals[i].exceed(checks.get(i).allowance()))
+                                && fails(checks.get(i), consumer.totals[i], cleared.apply(checks.get(i))))
                         .mapToObj(checks::get)
                         .toList());
+    }
+
+    private static boolean fails(RangeCheck check, CellWidths widths, Matrix cleared) {
+        return widths.exceed(check.allowance()) || widths.disagreeWith(cleared, check.allowance());
     }
 
     @Override

@@ -1,0 +1,12 @@
+# A proof of a value that the scan had rounded (B1)
+
+**How it showed.** A tester of the language summed `flow / 49` over multiples of 49 that net to zero. Every engine gives 0. The job returned -1.4e-12, and claimed an error of 7.3e-12 of that.
+
+**Cause.** The perturbed runs refused it, and the proof overruled them. A site confirmed only that the recipe, as it was written, has a narrow range. It never compared that with the value which it released, and its scan multiplies by `1 / 49`.
+
+**Fix.** A check of a full range also adds up the terms as they were written. It refuses if the released cell is further from that than the allowance (`CellWidths.disagreeWith`).
+That covers each of the scan's shortcuts, also those that [1288](1288-a-folded-score-at-a-tie.md) leaves.
+
+**Test.** `RangeConsumerTest.aFullRangeDoesNotVouchForWhatTheScanRoundedOnItsOwn`.
+
+**Cost.** Such a job is refused, though it has one answer. `sum(flow) / 49` is returned. A check of a full range holds 16 bytes more for each cell. Its outcome is still one bit.
