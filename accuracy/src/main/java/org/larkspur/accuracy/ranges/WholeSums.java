@@ -19,7 +19,7 @@ import org.larkspur.kernels.ranges.Range;
  */
 final class WholeSums {
     private static final int DEPTH = 5;
-    private static final int MOST_CELLS_OF_A_TABLE = 256;
+    private static final int MOST_CELLS_OF_A_TABLE = 4096;
 
     private WholeSums() {}
 
