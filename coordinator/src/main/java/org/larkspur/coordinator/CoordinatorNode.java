@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -127,6 +128,7 @@ public final class CoordinatorNode implements AutoCloseable {
         LedgerRegister register = own(new LedgerRegister(ledger));
         Hub hub = own(new Hub(
                 config.sites().stream().map(SiteId::new).toList(),
+                ListingHistory.update(config.markDir(), config.sites(), Instant.now()),
                 register,
                 Scheduler.system(),
                 config.wanBytesPerSecond()));

@@ -10,6 +10,7 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,10 +21,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.Listing;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
@@ -71,6 +75,50 @@ class MembershipTest {
         Future<Federation> needsIt = world.opening(FIRST, "last", LOANS);
         world.advance(20);
         assertThat(needsIt).isNotDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteThatHasJoinedIsNeededUnderALeaderThatDoesNotListItYet(boolean wasOnceRemoved) throws Exception {
+        leadWith(2, new Listing(true, 200));
+        world.started().advance(3);
+
+        leadWith(3, wasOnceRemoved ? new Listing(false, 100) : null);
+        Future<Federation> job = world.opening(FIRST, "job", LOANS);
+        world.advance(20);
+
+        assertThat(job).isNotDone();
+        assertThat(world.hub().lists(world.lender2.id)).isFalse();
+        assertThat(world.hub().ready()).isFalse();
+        assertThat(world.ask(world.open("other", BUREAU), scoreOf(BUREAU))).hasSize(1);
+
+        leadWith(4, new Listing(true, 300));
+        assertThat(opened("listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+    }
+
+    @Test
+    void aSiteThatIsRemovedStaysSoWhoeverLeadsMeanwhile() throws Exception {
+        leadWith(2, new Listing(true, 200));
+        world.started().advance(3);
+
+        leadWith(3, new Listing(false, 300));
+        assertThat(opened("removed").versions()).containsOnlyKeys(world.lender1.id);
+
+        leadWith(4, new Listing(true, 210));
+        assertThat(opened("still-listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+
+        leadWith(5, null);
+        assertThat(opened("forgotten").versions()).containsOnlyKeys(world.lender1.id);
+    }
+
+    @Test
+    void aSiteThatIsRemovedFromALedgerOfAnOlderReleaseIsNotNeeded() throws Exception {
+        world.started().advance(3);
+        assertThat(world.register.withPrefix("federation/listing/")).isEmpty();
+
+        leadWith(2, null);
+
+        assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
     }
 
     @Test
@@ -242,6 +290,17 @@ class MembershipTest {
 
     private void leadAnew(long term) {
         world.restart(FIRST);
+        world.hub().lead(term);
+    }
+
+    /** @param ofLender2 null if the leader has never listed it */
+    private void leadWith(long term, Listing ofLender2) {
+        Map<SiteId, Listing> history = new HashMap<>(
+                Map.of(world.lender1.id, Listing.FROM_THE_START, world.partner.id, Listing.FROM_THE_START));
+        if (ofLender2 != null) {
+            history.put(world.lender2.id, ofLender2);
+        }
+        world.restart(FIRST, history);
         world.hub().lead(term);
     }
 

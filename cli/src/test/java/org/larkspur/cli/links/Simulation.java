@@ -25,12 +25,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Hub;
+import org.larkspur.coordinator.federation.Listing;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Messages;
@@ -100,6 +102,17 @@ final class Simulation implements AutoCloseable {
     void restart(String coordinator, List<SiteId> listed) {
         kill(coordinator);
         hubs.put(coordinator, new Hub(listed, register, clockOf(coordinator)));
+    }
+
+    /** With a list that has the given history. */
+    void restart(String coordinator, Map<SiteId, Listing> history) {
+        kill(coordinator);
+        List<SiteId> listed = history.keySet().stream()
+                .filter(site -> history.get(site).listed())
+                .toList();
+        hubs.put(
+                coordinator,
+                new Hub(listed, history, register, clockOf(coordinator), SiteRates.ASSUMED.linkBytesPerSecond()));
     }
 
     void kill(TestSite site) throws IOException {
