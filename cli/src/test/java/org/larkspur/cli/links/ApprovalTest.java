@@ -26,6 +26,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Catalog;
@@ -147,6 +148,26 @@ class ApprovalTest {
             assertThat(answerTo(new Bound(X, limit).count(Cohort.allOf(LOANS)))).isNotEqualTo(Refusal.NOT_ADMITTED);
         }
         assertThat(answerTo(new Bound(X, 12).count(Cohort.allOf(LOANS)))).isEqualTo(Refusal.NOT_ADMITTED);
+    }
+
+    @Test
+    void everyApprovalOfAScriptCounts() throws Exception {
+        Approval other = Approver.draft(
+                        Subject.of(SCRIPT, ARGS),
+                        Script.compile(SCRIPT),
+                        Map.of("floor", 9L),
+                        world.hub().catalog())
+                .approval();
+        JsonFile.write(site.root.resolve("other.json"), other);
+        admitOnly("approval.json", "other.json");
+
+        RowExpr memory = memory(3);
+        for (Cohort cohort : List.of(COHORT, above(9))) {
+            answersTo(new Work(List.of(gradient(cohort, memory.kept())), Set.of(memory.lineage())));
+            Work recalling = new Work(List.of(gradient(cohort, step(memory.recalled()))), Set.of(memory.lineage()));
+            assertThat(answersTo(recalling).getFirst()).isInstanceOf(Cells.class);
+        }
+        assertThat(answerTo(gradient(above(10), memory))).isEqualTo(Refusal.NOT_ADMITTED);
     }
 
     @Test

@@ -2,6 +2,8 @@ package org.larkspur.site.policy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,18 +23,20 @@ public final class Approvals {
     static final Approvals NOTHING = new Approvals(false, Map.of());
 
     private final boolean everything;
-    private final Map<Lineage, ApprovedShapes> bySubject;
+    private final Map<Lineage, List<ApprovedShapes>> bySubject;
 
-    private Approvals(boolean everything, Map<Lineage, ApprovedShapes> bySubject) {
+    private Approvals(boolean everything, Map<Lineage, List<ApprovedShapes>> bySubject) {
         this.everything = everything;
         this.bySubject = bySubject;
     }
 
     static Approvals in(List<Path> files) throws IOException {
-        Map<Lineage, ApprovedShapes> bySubject = new HashMap<>();
+        Map<Lineage, List<ApprovedShapes>> bySubject = new HashMap<>();
         for (Path file : files) {
             Approval approval = JsonFile.read(file, Approval.class);
-            bySubject.put(approval.subject().lineage(), new ApprovedShapes(approval));
+            bySubject
+                    .computeIfAbsent(approval.subject().lineage(), _ -> new ArrayList<>())
+                    .add(new ApprovedShapes(approval));
         }
         return new Approvals(false, bySubject);
     }
@@ -55,8 +59,10 @@ public final class Approvals {
         if (everything) {
             return Optional.empty();
         }
-        ApprovedShapes.Fit best = subject.map(bySubject::get)
+        // Every approval of the script sees the fragment, since each must remember the values that it keeps.
+        ApprovedShapes.Fit best = subject.map(bySubject::get).orElse(List.of()).stream()
                 .map(shapes -> shapes.fit(fragment, mustBeOpen))
+                .max(Comparator.naturalOrder())
                 .orElse(ApprovedShapes.Fit.NONE);
         return switch (best) {
             case APPROVED -> Optional.empty();
