@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The policy as its owner last saved it. A change binds the very next message. While the file is missing or broken,
- * nobody is admitted.
+ * nobody is admitted, and it is read again each time, since the fault may pass or lie in an approval.
  */
 public final class PolicyFile {
     private static final Logger LOG = LoggerFactory.getLogger(PolicyFile.class);
@@ -18,7 +18,12 @@ public final class PolicyFile {
     private final Path file;
     private volatile Reading last;
 
-    private record Reading(Optional<FileStamp> stamp, SitePolicy policy, Approvals approvals) {}
+    private record Reading(
+            Optional<FileStamp> stamp, SitePolicy policy, Approvals approvals, Optional<String> failure) {
+        boolean holdsFor(Optional<FileStamp> now) {
+            return failure.isEmpty() && stamp.equals(now);
+        }
+    }
 
     /** @throws IOException if the file is broken from the start, which is better told at once */
     public PolicyFile(Path file) throws IOException {
@@ -28,10 +33,16 @@ public final class PolicyFile {
 
     public SitePolicy current() {
         Reading reading = last;
-        return reading.stamp().equals(FileStamp.of(file)) ? reading.policy() : reread();
+        return reading.holdsFor(FileStamp.of(file)) ? reading.policy() : reread();
     }
 
-    /** As of the last call of {@link #current}. Their files are read only when the policy's own has changed. */
+    /** Whether nobody is admitted because the file, or an approval that it names, cannot be read. */
+    public boolean isUnreadable() {
+        current();
+        return last.failure().isPresent();
+    }
+
+    /** As of the last call of {@link #current}. Their files are read only when the policy's own has changed, or is unreadable. */
     public Approvals approvals() {
         return last.approvals();
     }
@@ -44,19 +55,23 @@ public final class PolicyFile {
 
     private Reading read(Optional<FileStamp> stamp) throws IOException {
         SitePolicy policy = JsonFile.read(file, SitePolicy.class);
-        return new Reading(stamp, policy, policy.approvalsBeside(file));
+        return new Reading(stamp, policy, policy.approvalsBeside(file), Optional.empty());
     }
 
     private synchronized SitePolicy reread() {
         Optional<FileStamp> stamp = FileStamp.of(file);
-        if (!last.stamp().equals(stamp)) {
+        if (!last.holdsFor(stamp)) {
             try {
                 last = read(stamp);
                 LOG.info("The policy has changed");
                 warnIfOpen();
             } catch (IOException e) {
-                last = new Reading(stamp, last.policy().closed(), Approvals.NOTHING);
-                LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());
+                Reading closed =
+                        new Reading(stamp, last.policy().closed(), Approvals.NOTHING, Optional.of(e.toString()));
+                if (!closed.equals(last)) {
+                    LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());
+                }
+                last = closed;
             }
         }
         return last.policy();

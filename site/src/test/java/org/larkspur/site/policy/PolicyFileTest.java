@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.approval.Approval;
+import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.protocol.disk.JsonFile;
 
 class PolicyFileTest {
     private static final AnalystId ADA = new AnalystId("ada");
@@ -38,6 +43,21 @@ class PolicyFileTest {
 
         Files.delete(file);
         assertThat(policy.current().admits(new AnalystId("bob"))).isFalse();
+    }
+
+    @Test
+    void aReadThatFailedIsTriedAgainAlthoughThePolicyHasNotChanged() throws IOException {
+        Path file = folder.resolve("policy.json");
+        SitePolicy.OPEN.write(file);
+        PolicyFile policy = new PolicyFile(file);
+        new SitePolicy(50, Set.of("*"), Set.of("*"), Set.of("late.json"), Set.of()).write(file);
+        assertThat(policy.current().admits(ADA)).isFalse();
+
+        Subject script = Subject.of("print(1)", Map.of());
+        JsonFile.write(folder.resolve("late.json"), new Approval(script, List.of(), List.of()));
+
+        assertThat(policy.current().admits(ADA)).isTrue();
+        assertThat(policy.approvals().admit(script.lineage())).isTrue();
     }
 
     @ParameterizedTest
