@@ -91,6 +91,7 @@ def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
     run = ["run", *access, "total.dml", "X=loans", "B=total"]
     early = larkspur("doctor", tmp_path / "site.json", check=False)
     assert early.returncode == 1 and re.search(f"FAILED +link to {HUB}", early.stdout)
+    assert not re.search("FAILED +service", early.stdout)
 
     with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
         eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
@@ -103,6 +104,10 @@ def test_enrolled_nodes_run_a_job_until_the_token_is_revoked(tmp_path, access):
         assert larkspur(*run, cwd=tmp_path, check=False).returncode == 4
 
     assert larkspur("doctor", tmp_path / "site.json", check=False).returncode == 1, "SIGTERM must reach the node"
+
+    (tmp_path / "total.json").unlink()
+    stopped = larkspur("doctor", tmp_path / "site.json", check=False).stdout
+    assert re.search("FAILED +policy", stopped) and re.search("FAILED +service", stopped)
 
 
 def test_the_documented_policy_denies_every_attack_and_an_open_one_is_warned_of(tmp_path, access):

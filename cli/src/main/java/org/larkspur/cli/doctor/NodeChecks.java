@@ -8,14 +8,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.cli.DataFile;
 import org.larkspur.cli.Json;
 import org.larkspur.coordinator.CoordinatorConfig;
-import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.site.SiteConfig;
+import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 
 /** The checks that are made on a node's own machine. */
@@ -35,7 +36,7 @@ final class NodeChecks {
         findings.add(KeyChecks.secret("site secret", site.siteSecret()));
         findings.add(KeyChecks.secret("key digest secret", site.keyDigestSecret()));
         findings.add(Finding.of("policy", () -> {
-            SitePolicy policy = JsonFile.read(site.policyFile(), SitePolicy.class);
+            SitePolicy policy = new PolicyFile(site.policyFile()).current();
             return policy.needsApprovals()
                     ? Finding.ok("policy", "only approved scripts, with a threshold of " + policy.threshold() + " rows")
                     : Finding.warning("policy", SitePolicy.ANY_SCRIPT_WARNING);
@@ -51,17 +52,42 @@ final class NodeChecks {
                         findings.add(Reachability.forSite(new Endpoint(peer.name(), peer.host(), peer.port()), keys)));
         URI pages =
                 URI.create("http://" + site.http().host() + ":" + site.http().port());
-        ProtocolChecks.healthOf(pages, tls.authority()).ifPresent(health -> {
-            findings.add(ProtocolChecks.in(health));
-            String state = health.path("state").asText();
-            if (state.equals("starting")) {
-                findings.add(Finding.warning("service", "the site is still starting, or rebuilds its store"));
-            } else if (!state.equals("serving")) {
-                findings.add(
-                        Finding.failed("service", state + ", so nothing leaves; the site's output says what to do"));
-            }
-        });
+        ProtocolChecks.healthOf(pages, tls.authority())
+                .ifPresentOrElse(
+                        health -> {
+                            findings.add(ProtocolChecks.in(health));
+                            String state = health.path("state").asText();
+                            if (state.equals("starting")) {
+                                findings.add(Finding.warning(
+                                        "service", "the site is still starting, or rebuilds its store"));
+                            } else if (!state.equals("serving")) {
+                                findings.add(Finding.failed(
+                                        "service", state + ", so nothing leaves; the site's output says what to do"));
+                            }
+                        },
+                        () -> findings.add(Finding.of("service", () -> ofSilentSite(site, pages))));
         return findings;
+    }
+
+    /** Only the start itself can make all of its checks, so a site that has run and is now down is never called sound. */
+    private static Finding ofSilentSite(SiteConfig site, URI pages) throws IOException {
+        for (Path folder : List.of(site.boundaryLog(), site.boundaryLogCopy(), site.markDir(), site.stateDir())) {
+            if (hasFiles(folder)) {
+                return Finding.failed(
+                        "service",
+                        "the site does not answer at " + pages + ". Start it; if it exits, its output says why");
+            }
+        }
+        return Finding.warning("service", "the site has not been started yet");
+    }
+
+    private static boolean hasFiles(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.anyMatch(entry -> !entry.endsWith("lost+found"));
+        }
     }
 
     private static List<Finding> ofCoordinator(CoordinatorConfig config) throws InterruptedException {

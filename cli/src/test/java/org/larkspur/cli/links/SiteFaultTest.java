@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.site.gateway.Gateway;
+import org.larkspur.site.policy.SitePolicy;
 
 /** A site that no job can reach says so, and says so no longer once one can (P2). */
 @Timeout(120)
@@ -49,6 +51,16 @@ class SiteFaultTest {
         world.advance(5);
         assertThat(world.lender1.fault()).isEmpty();
         assertThat(world.ask(world.finish(job), scoreOf(LOANS))).hasSize(2);
+    }
+
+    @Test
+    void aPolicyThatNamesAMissingApproval() throws Exception {
+        new SitePolicy(50, Set.of("*"), Set.of("*"), Set.of("misspelt.json"), Set.of())
+                .write(world.lender1.policyFile());
+        assertThat(world.lender1.fault()).contains("policy unreadable");
+
+        new SitePolicy(50, Set.of("*"), Set.of("*"), Set.of(), Set.of()).write(world.lender1.policyFile());
+        assertThat(world.lender1.fault()).isEmpty();
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class Gateway implements AutoCloseable {
 
     private record Call(Session session, long dialledAt) {}
 
+    private final PolicyFile policy;
     private final BoundaryLog log;
     private final Scheduler scheduler;
     private final AwakeClock clock;
@@ -52,6 +53,7 @@ public final class Gateway implements AutoCloseable {
             Optional<MaskedExchange> joins,
             Scheduler scheduler)
             throws IOException {
+        this.policy = policy;
         this.log = log;
         this.joins = joins;
         this.unsent = evaluator.workMemory().unsent;
@@ -88,6 +90,9 @@ public final class Gateway implements AutoCloseable {
     public Optional<String> fault() {
         if (attempts.fenceFailing()) {
             return Optional.of("fence unwritable");
+        }
+        if (policy.isUnreadable()) {
+            return Optional.of("policy unreadable");
         }
         return clock.hasPassed(ALONE, admittedAt) ? Optional.of(NO_COORDINATOR) : Optional.empty();
     }
