@@ -131,12 +131,19 @@ class LoneCoordinatorTest {
 
     @Test
     void theDiskHoldsOnlyWhatIsRetained() throws IOException {
-        // One analyst may fill half of the space.
-        Retention tenJobs = new Retention(Duration.ofDays(1), 20, Long.MAX_VALUE, 12);
+        // A day passes before each job.
+        Retention tenJobs = new Retention(Duration.ofDays(9).plusHours(12), 1000, Long.MAX_VALUE, 12);
+        Command day = new Command.Age(Duration.ofDays(1).toMillis());
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, tenJobs)) {
             Node node = cluster.leader();
             List<String> ids = IntStream.range(0, 100)
-                    .mapToObj(seed -> node.ada().complete(seed, 1250))
+                    .mapToObj(seed -> {
+                        node.ledger
+                                .replica()
+                                .append(new LedgerEntry(cluster.terms.getLast(), day, Map.of()))
+                                .join();
+                        return node.ada().complete(seed, 1250);
+                    })
                     .toList();
 
             restart(cluster);
@@ -147,6 +154,31 @@ class LoneCoordinatorTest {
             assertThat(node.ada().get("/v1/jobs/" + ids.get(89)).status()).isEqualTo(404);
             IntStream.range(90, 100).forEach(seed -> node.ada().assertDrawn(ids.get(seed), seed, 1250));
         }
+    }
+
+    @Test
+    void aJobWhoseRequestCannotBeReadForAMomentStillRuns() throws IOException {
+        JobLimits oneAtATime = new JobLimits(1, 1, 9, 9, 20, Duration.ofDays(1));
+        try (Coordinators cluster = new Coordinators(folder, 1, oneAtATime, Retention.STANDARD)) {
+            Node node = cluster.leader();
+            node.ada().submit("{'script': 'hold'}");
+            await().until(() -> cluster.engine.started.size() == 1);
+            String id = node.ada().submit("{'script': 'draw'}");
+            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
+            Path hidden = Files.move(pack, folder.resolve("hidden"));
+
+            cluster.engine.release.countDown();
+            await().until(() -> node.ledger.job(new JobId(id)).orElseThrow().hasEnded() || isPausing(id));
+            Files.move(hidden, pack);
+
+            assertThat(node.ada().awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    private static boolean isPausing(String job) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread ->
+                        thread.getName().startsWith("job-" + job) && thread.getState() == Thread.State.TIMED_WAITING);
     }
 
     @Test
