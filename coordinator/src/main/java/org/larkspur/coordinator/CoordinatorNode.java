@@ -144,6 +144,7 @@ public final class CoordinatorNode implements AutoCloseable {
         LedgerRegister register = own(new LedgerRegister(ledger));
         Hub hub = own(new Hub(
                 config.sites().stream().map(SiteId::new).toList(),
+                ListingHistory.update(config.markDir(), config.sites(), Instant.now()),
                 register,
                 Scheduler.system(),
                 config.wanBytesPerSecond()));
