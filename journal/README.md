@@ -508,6 +508,17 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1261](1261-a-review-of-the-tiny-passes.md) | A review of the tiny passes |
 | [1270](1270-a-leader-paused-by-its-collector.md) | A leader paused by its collector |
 | [1271](1271-a-second-reading-of-changed-tests.md) | A second reading of the tests changed in 1051 and 1242 |
+| [1280](1280-an-index-that-a-loop-rounds.md) | An index that a loop rounds (R7) |
+| [1281](1281-a-late-turn-that-broadcasts-rounding.md) | A late turn that broadcasts only rounding (R7) |
+| [1282](1282-two-spellings-of-one-sum.md) | Two spellings of one sum (R7) |
+| [1283](1283-the-sign-of-a-broadcast-zero.md) | The sign of a broadcast zero (R7) |
+| [1284](1284-a-whole-cell-of-a-large-table.md) | A whole cell of a large table (R7) |
+| [1285](1285-a-count-kept-in-the-other-arms.md) | A count that only the other arms keep (R7) |
+| [1286](1286-ties-in-loops-that-stay-open.md) | Ties in loops that stay open (R7) |
+| [1287](1287-fractions-with-a-whole-sum.md) | Fractions with a whole sum, beside a balance (R10) |
+| [1288](1288-a-folded-score-at-a-tie.md) | A folded score at a tie (B1) |
+| [1289](1289-a-shift-folded-into-a-sum.md) | A shift folded into a sum (B1) |
+| [1290](1290-a-proof-of-a-value-that-the-scan-rounded.md) | A proof of a value that the scan had rounded (B1) |
 | [1300](1300-an-unfinished-job-that-one-ledger-knows.md) | L1: an unfinished job that only one ledger knows |
 | [1301](1301-a-job-that-no-ledger-has-in-full.md) | L1: a job that no ledger has in full |
 | [1302](1302-what-the-comparison-cannot-reach.md) | L1: what the comparison of ledgers cannot reach |
@@ -526,4 +537,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1328](1328-folders-that-lost-their-files.md) | Folders that lost their files passed for a confirmation |
 | [1329](1329-a-failed-publication-that-took-effect.md) | A publication that failed took effect at the next start |
 | [1330](1330-jobs-that-wait-for-a-site-lend-their-places.md) | Jobs that wait for a site lend their places |
+| [1335](1335-a-site-that-had-joined-dropped-out-under-another-leader.md) | A site that had joined dropped out under another leader |
+| [1336](1336-one-of-two-approvals-of-a-script-counted.md) | One of two approvals of a script counted |
+| [1337](1337-health-and-doctor-missed-a-closed-policy-and-a-stopped-site.md) | Health and doctor missed a closed policy and a stopped site |
+| [1338](1338-one-failed-read-of-a-policy-was-final.md) | One failed read of a policy was final |
 | [1355](1355-an-expired-leader-kept-the-lead.md) | A leader whose certificate had expired kept the lead |
