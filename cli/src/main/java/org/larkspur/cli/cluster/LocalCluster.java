@@ -3,6 +3,7 @@ package org.larkspur.cli.cluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.larkspur.cli.node.JavaCommand;
 import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.cli.shaper.ControlPort;
 import org.larkspur.cli.shaper.LinkTraffic;
+import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.SiteConfig;
 
@@ -184,7 +186,19 @@ public final class LocalCluster {
         RunFolder.Node node = folder.node(name);
         PrivateFolder.forOwner(folder.nodes());
         Files.createDirectories(node.state());
+        if (layout.coordinators().equals(List.of(name))) {
+            acceptLossIfEmptied(node.state());
+        }
         return new Daemon(node).start(commandOf(name));
+    }
+
+    /** Here an emptied folder stands for a lost disk, and never for one that has yet to be mounted. */
+    static void acceptLossIfEmptied(Path state) throws IOException {
+        try (Stream<Path> files = Files.walk(state.toRealPath())) {
+            if (files.allMatch(Files::isDirectory)) {
+                Files.createFile(state.resolve(LedgerConfig.ACCEPT_LOSS));
+            }
+        }
     }
 
     private List<String> commandOf(String name) throws IOException {

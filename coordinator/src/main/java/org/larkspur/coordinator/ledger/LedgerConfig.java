@@ -19,6 +19,9 @@ public record LedgerConfig(
         Map<String, InetSocketAddress> peers,
         Retention retention) {
 
+    /** The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost. */
+    public static final String ACCEPT_LOSS = "accept-loss";
+
     public LedgerConfig {
         peers = Map.copyOf(peers);
     }

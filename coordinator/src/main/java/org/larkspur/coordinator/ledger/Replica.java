@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -82,6 +83,8 @@ final class Replica implements Closeable {
             } else {
                 startAmongPeers();
             }
+            // Only now that the mark has moved, or a crash would have the operator asked again.
+            Files.deleteIfExists(config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS));
             scrubber = new Scrubber(machine, clients.values());
             own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));

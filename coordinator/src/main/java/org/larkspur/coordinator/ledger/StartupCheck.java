@@ -26,13 +26,13 @@ import org.slf4j.LoggerFactory;
  * from it. Only {@linkplain DamagedLedger proven damage} sets a ledger aside. Any other failure is thrown, to be tried again.
  */
 final class StartupCheck {
-    /** The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost. */
-    static final String ACCEPT_LOSS = "accept-loss";
-
     private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
     private static final String ASIDE = "damaged-";
     private static final String SALVAGED = "salvaged";
     private static final long LEAST_ROOM_BYTES = 64 << 20;
+
+    /** Far more than a lost ledger can be ahead of its mark, which is one term for each start that crashed at once. */
+    private static final long TERMS_SKIPPED_AFTER_A_LOSS = 1_000_000;
 
     private final LedgerConfig config;
     private final LedgerFolder folder;
@@ -66,7 +66,6 @@ final class StartupCheck {
             requireSameMembers(stored);
             trim(stored);
             restoreTerm(stored);
-            Files.deleteIfExists(config.stateDir().resolve(ACCEPT_LOSS));
         }
     }
 
@@ -106,10 +105,16 @@ final class StartupCheck {
     private StoredLedger readAlone() throws IOException {
         finishSalvage();
         Snapshots.mendImage(folder.snapshot());
+        Path consent = config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS);
         try {
             StoredLedger stored = StoredLedger.read(folder, false);
             if (stored.isEmpty() && stored.segments().isEmpty()) {
                 if (isBehind(stored)) {
+                    if (!Files.exists(consent)) {
+                        throw new IOException(("%s holds no ledger, though this coordinator has had one. Mount its disk"
+                                        + " or put back a sound copy, or create the file %s to go on without its jobs")
+                                .formatted(config.stateDir(), consent));
+                    }
                     LOG.error("{} is empty. The jobs that it held are lost", config.stateDir());
                 }
             } else if (mayHaveLostEntries(stored)) {
@@ -118,7 +123,6 @@ final class StartupCheck {
             }
             return stored;
         } catch (DamagedLedger damage) {
-            Path consent = config.stateDir().resolve(ACCEPT_LOSS);
             Path draft = config.stateDir().resolve(SALVAGED + ".draft");
             boolean isAll = salvageInto(draft);
             if (!isAll && !Files.exists(consent)) {
@@ -271,7 +275,7 @@ final class StartupCheck {
      */
     private void restoreTerm(StoredLedger stored) throws IOException {
         Path file = folder.log().resolve("raft-meta");
-        long term = stored.lastEntry().getTerm();
+        long term = leastTerm(stored);
         Properties meta = new Properties();
         try {
             meta.load(new ByteArrayInputStream(Files.readAllBytes(file)));
@@ -282,5 +286,17 @@ final class StartupCheck {
             LOG.debug("{} is written anew", file, e);
         }
         Durable.write(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /**
+     * Logs are ordered by their last term. So a lone ledger goes on in a later term than any copy that it replaces, and if
+     * that copy comes back it is behind the mark, however long it is.
+     */
+    private long leastTerm(StoredLedger stored) {
+        long own = stored.lastEntry().getTerm();
+        if (!config.isAlone() || promised.isEmpty()) {
+            return own;
+        }
+        return Math.max(own, promised.get().raftTerm() + (isBehind(stored) ? TERMS_SKIPPED_AFTER_A_LOSS : 0));
     }
 }

@@ -121,6 +121,7 @@ class LoneCoordinatorTest {
                 mark.led(future);
             }
             Folders.empty(node.stateDir);
+            Files.createFile(node.stateDir.resolve("accept-loss"));
             restart(cluster);
 
             assertThat(cluster.terms).hasSize(3).isSorted().doesNotHaveDuplicates();
@@ -357,6 +358,57 @@ class LoneCoordinatorTest {
             Files.createFile(node.stateDir.resolve("accept-loss"));
             restart(cluster);
             node.ada().assertDrawn(early, 1, 1);
+        }
+    }
+
+    @Test
+    void aDiskThatIsNotYetMountedStopsTheStartAndCostsNothing() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 1);
+            node.stop();
+            Path disk = Files.move(node.stateDir, folder.resolve("disk"));
+
+            assertThatThrownBy(node::start).hasMessageContaining("holds no ledger");
+            assertThatThrownBy(node::start).hasMessageContaining("accept-loss");
+
+            Folders.copy(disk, node.stateDir);
+            restart(cluster);
+            node.ada().assertDrawn(id, 1, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskThatWasGivenUpCannotSilentlyReplaceItsSuccessor(boolean fromABackup) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            node.stop();
+            Path backup = folder.resolve("backup");
+            Folders.copy(node.stateDir, backup);
+            restart(cluster);
+            restart(cluster);
+            String early = node.ada().complete(1, 1);
+            node.stop();
+            Path disk = Files.move(node.stateDir, folder.resolve("disk"));
+            if (fromABackup) {
+                Folders.copy(backup, node.stateDir);
+            }
+            Files.createFile(Files.createDirectories(node.stateDir).resolve("accept-loss"));
+            restart(cluster);
+            node.ada().complete(2, 1);
+            node.stop();
+            Path successor = Files.move(node.stateDir, folder.resolve("successor"));
+            Folders.copy(disk, node.stateDir);
+
+            assertThatThrownBy(node::start).hasMessageContaining("out of date");
+
+            Files.createFile(node.stateDir.resolve("accept-loss"));
+            restart(cluster);
+            node.ada().assertDrawn(early, 1, 1);
+            node.stop();
+            Folders.copy(successor, node.stateDir);
+            assertThatThrownBy(node::start).hasMessageContaining("out of date");
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,8 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -218,6 +221,29 @@ class StartupCheckTest {
 
         assertThat(LogSegment.readAll(folder.log())).allMatch(LogSegment::whole);
         assertThat(lastIndexThatRatisReads()).isEqualTo(19);
+    }
+
+    /** A write can stop at any byte, in a file that has or has not been padded, and a crash can precede a renaming. */
+    @ParameterizedTest
+    @CsvSource({"log_inprogress_13, 0", "log_inprogress_13, 4096", "log_13-14, 0"})
+    void ratisOpensTheLogWhereverItsLastWriteStopped(String name, int padding) throws IOException {
+        files.segment(2, 11, 12, false);
+        Path whole = files.segment(2, 13, 14, false);
+        byte[] bytes = Files.readAllBytes(whole);
+        int header = LogSegment.header().length;
+        int entry = (bytes.length - header) / 2;
+
+        for (int written = 0; written <= bytes.length; written++) {
+            Folders.empty(folder.log());
+            files.segment(2, 11, 12, false);
+            Files.write(folder.log().resolve(name), Arrays.copyOf(Arrays.copyOf(bytes, written), written + padding));
+
+            check(2, 12);
+
+            assertThat(lastIndexThatRatisReads())
+                    .as("after %d bytes", written)
+                    .isEqualTo(12 + Math.max(0, written - header) / entry);
+        }
     }
 
     private long lastIndexThatRatisReads() throws IOException {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -194,11 +195,12 @@ class StateComparisonTest {
                 node.start();
             }
             long end = logOf(cluster.leader()).getNextIndex();
-            for (int job = 0;
-                    job < 100 && !fed.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
-                    job++) {
+            BooleanSupplier isCut =
+                    () -> fed.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
+            for (int job = 0; job < 100 && !isCut.getAsBoolean(); job++) {
                 cluster.leader().ada().complete(job, 2500);
             }
+            await().atMost(Coordinators.PATIENCE).until(isCut::getAsBoolean);
             String latest = cluster.leader().ada().complete(3, 10);
 
             sound.start();
