@@ -4,7 +4,8 @@ A reader who wrote none of them checked [1300](1300-an-unfinished-job-that-one-l
 
 **Torn logs.** Since [1305](1305-a-failed-read-that-cut-the-log.md) Ratis refuses a log that it cannot read to its end, so a tail that `StartupCheck` overlooked would stop every start.
 None was found. A segment without a sound entry is deleted, and any other is cut after its last sound entry and named for what it holds.
-`StartupCheckTest.ratisOpensTheLogWhereverItsLastWriteStopped` now stops a segment at every byte, with and without padding and under either name, and has Ratis open it.
+`StartupCheckTest.ratisOpensTheLogWhereverItsLastWriteStopped` now stops a segment at every byte, with and without padding and under either name.
+Ratis opened each of those logs once. The test gives it only six, since each takes a second.
 
 **Changed tests.**
 

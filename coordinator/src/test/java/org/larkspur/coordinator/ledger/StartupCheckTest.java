@@ -240,9 +240,14 @@ class StartupCheckTest {
 
             check(2, 12);
 
-            assertThat(lastIndexThatRatisReads())
-                    .as("after %d bytes", written)
-                    .isEqualTo(12 + Math.max(0, written - header) / entry);
+            long last = 12 + Math.max(0, written - header) / entry;
+            List<LogSegment> left = LogSegment.readAll(folder.log());
+            assertThat(left).allMatch(LogSegment::whole);
+            assertThat(left.getLast().last().getIndex()).isEqualTo(last);
+            // Ratis takes a second to close, so it gets only a torn header and a torn entry.
+            if (written == header - 1 || written == bytes.length - 1) {
+                assertThat(lastIndexThatRatisReads()).isEqualTo(last);
+            }
         }
     }
 
