@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,8 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -218,6 +221,34 @@ class StartupCheckTest {
 
         assertThat(LogSegment.readAll(folder.log())).allMatch(LogSegment::whole);
         assertThat(lastIndexThatRatisReads()).isEqualTo(19);
+    }
+
+    /** A write can stop at any byte, in a file that has or has not been padded, and a crash can precede a renaming. */
+    @ParameterizedTest
+    @CsvSource({"log_inprogress_13, 0", "log_inprogress_13, 4096", "log_13-14, 0"})
+    void ratisOpensTheLogWhereverItsLastWriteStopped(String name, int padding) throws IOException {
+        files.segment(2, 11, 12, false);
+        Path whole = files.segment(2, 13, 14, false);
+        byte[] bytes = Files.readAllBytes(whole);
+        int header = LogSegment.header().length;
+        int entry = (bytes.length - header) / 2;
+
+        for (int written = 0; written <= bytes.length; written++) {
+            Folders.empty(folder.log());
+            files.segment(2, 11, 12, false);
+            Files.write(folder.log().resolve(name), Arrays.copyOf(Arrays.copyOf(bytes, written), written + padding));
+
+            check(2, 12);
+
+            long last = 12 + Math.max(0, written - header) / entry;
+            List<LogSegment> left = LogSegment.readAll(folder.log());
+            assertThat(left).allMatch(LogSegment::whole);
+            assertThat(left.getLast().last().getIndex()).isEqualTo(last);
+            // Ratis takes a second to close, so it gets only a torn header and a torn entry.
+            if (written == header - 1 || written == bytes.length - 1) {
+                assertThat(lastIndexThatRatisReads()).isEqualTo(last);
+            }
+        }
     }
 
     private long lastIndexThatRatisReads() throws IOException {
