@@ -526,6 +526,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1304](1304-a-port-that-outlived-its-node.md) | A port that outlived its node in tests |
 | [1305](1305-a-failed-read-that-cut-the-log.md) | A failed read that cut the log |
 | [1306](1306-a-request-that-could-not-be-read.md) | A request that could not be read for a moment |
+| [1307](1307-a-start-without-the-state-disk.md) | A lone coordinator that started without its disk |
+| [1308](1308-a-second-reading-of-the-ledgers-start.md) | A second reading of the ledger's last fixes |
 | [1320](1320-a-new-dataset-that-no-leader-knew.md) | A new dataset of which no leader knew |
 | [1321](1321-a-damaged-list-of-versions.md) | A flipped bit in a site's list of versions |
 | [1322](1322-the-anchor-of-an-unlisted-site.md) | A site lost its anchor while it was not listed |
