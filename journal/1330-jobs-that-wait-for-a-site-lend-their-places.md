@@ -23,5 +23,5 @@ Each script is compiled once more. No format or protocol changes.
 ## What remains
 
 A waiting job cannot give up its memory without giving up its attempt. So a large job can still wait for memory that such jobs hold, as it can for a long job's (H18).
-If a second outage begins during the first, and holds up the jobs in all the lent places, further jobs wait: the limit on threads comes first.
+If a second outage begins during the first, and holds up the jobs in all the lent places, further jobs wait: the limit on threads comes first (H26).
 A script that computes a dataset's name may read any, and so counts as needing every site.

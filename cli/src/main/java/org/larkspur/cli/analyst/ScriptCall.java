@@ -15,9 +15,9 @@ final class ScriptCall {
     @Option(names = "--tolerance", paramLabel = "ERROR", description = "The relative error to accept. Default: 1e-9.")
     private Double tolerance;
 
-    // Gains a way to compare plans. Off because the planner's own choice took at most 1.18 times as long as the best
-    // forced one in 32 cases, and a wrong one over three times. Turn it on to measure a plan, or where the planner is
-    // seen to choose badly. See journal/0161.
+    // Gains a way to compare plans. Off because the planner's own choice was within 1.25 times the best forced one in
+    // 18 of 20 unseen cases, and 1.56 times at worst, while a wrong one can take over three times as long. Turn it on
+    // to measure a plan, or where the planner is seen to choose badly. See journal/0161 and journal/0221.
     @Option(
             names = "--force",
             paramLabel = "CHOICE=ALTERNATIVE",

@@ -7,8 +7,8 @@ import java.util.Map;
  *
  * @param tolerance the relative error that the analyst accepts
  * @param force alternatives to take whatever they cost, by the name of the choice. They gain a way to compare plans.
- *     There are none by default, because the planner's own choice took at most 1.18 times as long as the best forced one
- *     in 32 cases. Give one to measure a plan, or where the planner is seen to choose badly. See journal/0161
+ *     There are none by default, because the planner's own choice was within 1.25 times the best forced one in 18
+ *     of 20 unseen cases. Give one to measure a plan, or where the planner is seen to choose badly. See journal/0221
  */
 public record RunOptions(double tolerance, Map<String, String> force) {
     public static final double DEFAULT_TOLERANCE = 1e-9;

@@ -19,7 +19,11 @@ public record LedgerConfig(
         Map<String, InetSocketAddress> peers,
         Retention retention) {
 
-    /** The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost. */
+    /**
+     * The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost. It gains a
+     * start, for which there is no figure. It is absent by default because the lost jobs then stay lost, though their disk
+     * may only be unmounted. Create it once no sound copy can be had. See journal/1307.
+     */
     public static final String ACCEPT_LOSS = "accept-loss";
 
     public LedgerConfig {

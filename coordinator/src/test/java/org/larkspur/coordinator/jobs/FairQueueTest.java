@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.federation.Availability;
+import org.larkspur.testing.KnownIssue;
 
 /** Three jobs may run, and two of one analyst. A job's name is its analyst's and a digit. */
 class FairQueueTest {
@@ -44,6 +45,16 @@ class FairQueueTest {
 
         assertThat(submit(AVAILABLE, "ada5", "bob2")).containsExactly("bob2");
         assertThat(submit(AVAILABLE, "cy1")).isEmpty();
+    }
+
+    @Test
+    @KnownIssue("H26: jobs that wait for two missing sites can take every thread that is allowed")
+    void aJobThatNeedsNeitherOfTwoMissingSitesStarts() {
+        submit(DELAYED, "ada1", "ada2");
+        submit(AVAILABLE, "ada3", "ada4");
+        sites.replaceAll((_, _) -> DELAYED);
+
+        assertThat(submit(AVAILABLE, "ada5")).containsExactly("ada5");
     }
 
     @Test
