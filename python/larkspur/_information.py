@@ -8,6 +8,7 @@ from ._labels import Matrix
 
 SWEEPS = 100
 SINGULAR = 1e-11
+ROUNDING = 1e-13
 
 
 def shows_dependence(information: Matrix, withheld: Matrix) -> bool:
@@ -55,7 +56,11 @@ def approximate_errors(information: Matrix, withheld: Matrix, widths: Sequence[i
         np.linalg.cholesky(scatter)
     except np.linalg.LinAlgError:
         return unknown
-    covariance = np.linalg.inv(scatter) / np.outer(scale, scale)
+    inverse = np.linalg.inv(scatter)
     if penalty is not None:
-        covariance -= covariance @ (penalty[:-1] * covariance)
-    return np.sqrt(np.append(covariance.diagonal(), 1 / information[-1, -1] + means @ covariance @ means))
+        scatter = scatter - np.diag(np.ravel(penalty)[:-1] / scale**2)
+    # Along a dependence the rows' own scatter is only rounding, of either sign, which the inverse would magnify.
+    strengths, directions = np.linalg.eigh(scatter)
+    strengths = np.where(strengths > ROUNDING * strengths[-1], strengths, 0)
+    root = inverse @ directions * np.sqrt(strengths) / scale[:, None]
+    return np.sqrt(np.append((root**2).sum(axis=1), 1 / information[-1, -1] + ((means @ root) ** 2).sum()))

@@ -247,7 +247,9 @@ class LinearModel(Estimator):
                 return self._solve_with_hessian(survey, args, encoders, values)
         result = self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
         dependent = "information" in result and shows_dependence(result["information"], result["withheld"])
-        if dependent or "unique: FALSE" in result.printed:
+        allowed = 1e-9 if self.tolerance is None else self.tolerance
+        left = [float(line.removeprefix("error left: ")) for line in result.printed if line.startswith("error left: ")]
+        if dependent or "unique: FALSE" in result.printed or not all(abs(error) <= allowed for error in left):
             self._forget_fit()
             raise errors.NumericallyUnstable("the columns do not determine the coefficients", UNSTABLE)
 
