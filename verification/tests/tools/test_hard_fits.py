@@ -22,7 +22,7 @@ def _loans() -> pd.DataFrame:
     columns = {"x": x, "z": z, "net": np.round(2000 * (5 + x)), "y": (noise < x).astype(int), "t": x + noise}
     columns["odd"] = np.where(far, 30 + z, x)
     columns["late"] = np.where(far, 0, columns["y"])
-    columns["share"] = np.where(far, 1e-5, 1)
+    columns["share"] = np.where(far, 1e-4, 1)
     return pd.DataFrame(columns)
 
 
