@@ -543,4 +543,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1336](1336-one-of-two-approvals-of-a-script-counted.md) | One of two approvals of a script counted |
 | [1337](1337-health-and-doctor-missed-a-closed-policy-and-a-stopped-site.md) | Health and doctor missed a closed policy and a stopped site |
 | [1338](1338-one-failed-read-of-a-policy-was-final.md) | One failed read of a policy was final |
+| [1345](1345-bfgs-stops-short-along-a-dependence.md) | BFGS stopped short along a dependence |
+| [1346](1346-scores-beyond-a-links-clamp.md) | Scores beyond a link's clamp |
 | [1355](1355-an-expired-leader-kept-the-lead.md) | A leader whose certificate had expired kept the lead |
