@@ -240,7 +240,7 @@ class StartupCheckTest {
 
             check(2, 12);
 
-            long last = 12 + Math.max(0, written - header) / entry;
+            long last = 12L + Math.max(0, written - header) / entry;
             List<LogSegment> left = LogSegment.readAll(folder.log());
             assertThat(left).allMatch(LogSegment::whole);
             assertThat(left.getLast().last().getIndex()).isEqualTo(last);
