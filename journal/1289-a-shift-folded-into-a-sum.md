@@ -7,6 +7,9 @@
 **Fix.** A cell is summed term by term if the shift, times the sum of the weights, is over eight times the magnitudes of the shifted batches (`Certificate`).
 Residuals have both signs and add up to little, so the gradient of a fit that is near its end is still stacked.
 
-**Test.** `FoldedRoundingTest.aSumOfShiftedCellsIsNotRoundedAtTheSizeOfTheRawOnes`.
+A tester of this fix got past it with a contrast of earlier and later rows, whose weights add up to nothing, and was up to 4.6e-9 off. So the same holds where the batches' own sums of weights
+make it 32 times. That also takes in any weights on a column whose shift is over 32 deviations.
+
+**Tests.** `FoldedRoundingTest.aSumOfShiftedCellsIsNotRoundedAtTheSizeOfTheRawOnes` and the next.
 
 **Cost.** A plain or weighted sum of shifted columns takes the exact count, which may be a second pass at the site. So may the first turns of a descent on standardized columns. It takes no round trip more.

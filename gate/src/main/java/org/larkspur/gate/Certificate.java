@@ -40,6 +40,9 @@ public final class Certificate {
      */
     private static final double MOST_ONE_SIDED_CANCELLATION = 8;
 
+    /** The same within each batch, as under a trend. Weights of random signs reach this if the shift is as many deviations. */
+    private static final double MOST_CANCELLATION_IN_BATCHES = 32;
+
     private final Rules rules;
     private final SideEvidence side;
     private final ColumnRanges ranges;
@@ -135,7 +138,8 @@ public final class Certificate {
 
     private boolean cancelsTooMuch(double shift, double massOfBatches) {
         return shift * weights.mass() > MOST_CANCELLATION * massOfBatches
-                || shift * Math.abs(weights.sum()) > MOST_ONE_SIDED_CANCELLATION * massOfBatches;
+                || shift * Math.abs(weights.sum()) > MOST_ONE_SIDED_CANCELLATION * massOfBatches
+                || shift * stack.sums().massOfBatchWeights() > MOST_CANCELLATION_IN_BATCHES * massOfBatches;
     }
 
     /** The terms are the weights times a constant, so the weights' own exact evidence decides. */

@@ -20,6 +20,7 @@ public final class RunningSums {
     private final MagnitudeSums batches;
     private final MagnitudeSums rawBatches;
     private final long[] hits;
+    private double massOfBatchWeights;
 
     /** @param rawShifts a second set of shifts, for which only the mass is wanted */
     public RunningSums(double[] shifts, double[] rawShifts) {
@@ -45,6 +46,7 @@ public final class RunningSums {
         if (twoMasses) {
             rawBatches.addBatch(batch, weight);
         }
+        massOfBatchWeights += Math.abs(weight);
         addSums(batch, weight);
         countHitsAndClear(batch);
     }
@@ -79,6 +81,7 @@ public final class RunningSums {
             sums[col] = after;
             hits[col] += other.hits[col];
         }
+        massOfBatchWeights += other.massOfBatchWeights;
         batches.merge(other.batches);
         if (twoMasses) {
             rawBatches.merge(other.rawBatches);
@@ -95,6 +98,11 @@ public final class RunningSums {
 
     public double rawMass(int col) {
         return rawBatches.mass(col);
+    }
+
+    /** The magnitudes of the batches' sums of weights, added up. Times a shift, it is how much was taken off them. */
+    public double massOfBatchWeights() {
+        return massOfBatchWeights;
     }
 
     public MagnitudeSums batches() {

@@ -116,6 +116,28 @@ class FoldedRoundingTest {
         }
     }
 
+    /** The weights add up to nothing, but have one sign in nearly every batch. */
+    @Test
+    void norIsOneUnderAContrastOfEarlierAndLaterRows(@TempDir Path spill) {
+        Matrix cells = table(
+                ROWS,
+                9,
+                (row, col) -> col < 8 ? Math.rint(7000 + 460 * random.nextGaussian()) / 10 : row < ROWS / 2 ? 1 : -1);
+        try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
+            RowExpr shifted = zip(other.read(LOANS).select(IntStream.range(0, 8).toArray()), SUBTRACT, 700.01);
+            Fragment sums =
+                    new Fragment.Cross(EVERYONE, shifted, other.read(LOANS).select(8));
+            double[] found = ((Cells) other.answer(sums)).values().values();
+            for (int col = 0; col < found.length; col++) {
+                int at = col;
+                BigDecimal exact = IntStream.range(0, ROWS)
+                        .mapToObj(row -> new BigDecimal((cells.get(row, at) - 700.01) * cells.get(row, 8)))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add);
+                assertThat(found[col]).isCloseTo(exact.doubleValue(), within(1e-11));
+            }
+        }
+    }
+
     private void assertTiesHoldAt(RowExpr score, double cut) {
         lender.assertAnswers(new Fragment.Sums(EVERYONE, zip(score, GREATER, cut)));
         lender.assertAnswers(new Fragment.Sums(where(zip(score, GREATER_OR_EQUAL, cut)), loans.select(AGE)));
