@@ -6,14 +6,15 @@
 
 **Fix.** The replay with ranges remembers the spelling (`RangeTracker.Spelling`). Aggregates of two spellings get different names. So do two such products in one recipe, if they meet in a comparison (`BroadcastRanges`).
 What the sites compute for the script is unchanged.
+A tester of this fix got past it with `sign`, `floor`, `ifelse` and `rowIndexMax`, so every jump now counts as a comparison.
 
-**Tests.** `SeeminglyExactTest.twoSpellingsOfOneSumNeedNotTie`, and `spellingsThatAreExactOrAlikeOrGivenAMarginAreReturned` for the other side.
+**Tests.** `SeeminglyExactTest.twoSpellingsOfOneSumNeedNotTie`, `norNeedTheyAtAnyOtherJump`, and `spellingsThatAreExactOrAlikeOrGivenAMarginAreReturned` for the other side.
 
 **Cost.** A script that tests two spellings of a rounded sum for equality is refused.
 
 ## What remains
 
-Two spellings in the rows still tie if an aggregate lies between them and their comparison, as in `max(abs(a - b)) == 0` or `a == max(b)`: `twoSpellingsNeedNotTieAcrossAnAggregate`. Two fixes were tried.
+Two spellings in the rows still tie if an aggregate lies between them and their comparison, as in `max(abs(a - b)) == 0` or `a == max(b)`: `twoSpellingsNeedNotTieAcrossAnAggregate`. So `sum(abs(a - b))` is an exact 0. Two fixes were tried.
 
 | Attempt | Outcome |
 |---|---|

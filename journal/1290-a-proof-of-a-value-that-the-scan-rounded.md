@@ -7,6 +7,9 @@
 **Fix.** A check of a full range also adds up the terms as they were written. It refuses if the released cell is further from that than the allowance (`CellWidths.disagreeWith`).
 That covers each of the scan's shortcuts, also those that [1288](1288-a-folded-score-at-a-tie.md) leaves.
 
-**Test.** `RangeConsumerTest.aFullRangeDoesNotVouchForWhatTheScanRoundedOnItsOwn`.
+A tester of this fix found that the same sum, plus 1.5, was 1.6e-9 off on 2 million rows, where no proof was asked for: the error is one-sided, and outgrew what the perturbed runs allow.
+So a narrow operand that is scaled is now computed as it was written (`SummationPlanner`), and that sum is exact. A wide one is scaled once, after it is summed.
 
-**Cost.** Such a job is refused, though it has one answer. `sum(flow) / 49` is returned. A check of a full range holds 16 bytes more for each cell. Its outcome is still one bit.
+**Tests.** `RangeConsumerTest.aFullRangeDoesNotVouchForWhatTheScanRoundedOnItsOwn`, on eight columns, and `FoldedRoundingTest.aNarrowSumOfWholeQuotientsIsExact`.
+
+**Cost.** A wide sum that needs the proof can be refused, though it has one answer. A check of a full range holds 16 bytes more for each cell. Its outcome is still one bit.

@@ -12,7 +12,8 @@ if another log turns up, or if a coordinator has shown that there was one.
 
 A tester of this fix broke its first version, with no leader present: it asked only whether the log *could* have passed through a noted line, which any log may that has recorded a loss.
 The first line's hash is now noted before it is written, and that very line must be found.
+A second one put the log back while the site ran. So the same is asked whenever the log's files have changed, and before a leader's confirmation counts.
 
-**Tests.** `RollbackTest.aStoreThatWasMadeWithoutTheLogDoesNotBelongWithIt` and the next two, and `SiteMainTest.doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack`.
+**Tests.** `RollbackTest.aStoreThatWasMadeWithoutTheLogDoesNotBelongWithIt` and the next three, and `SiteMainTest.doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack`.
 
 **Cost.** One file in `mark_dir`, for a new site's first seconds. A site that lost everything must now confirm its data as well as record its log's loss.

@@ -12,13 +12,17 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.CellNames;
@@ -168,13 +172,24 @@ final class BroadcastRanges {
                 allowance));
     }
 
-    /** Only a comparison tells two spellings apart, since {@code max(abs(a - b))} is how a script checks one by the other. */
+    /** Only a jump tells two spellings apart, since {@code max(abs(a - b))} is how a script checks one by the other. */
     private Set<RowExpr> comparedAsWritten(List<RowExpr> nodes) {
         return RowExpr.inputsFirst(
-                        nodes.stream().filter(node -> node.op().isLogical()).toList())
+                        nodes.stream().flatMap(BroadcastRanges::decidingIn).toList())
                 .stream()
                 .filter(node -> !rowSums.contains(node.op()))
                 .collect(Collectors.toSet());
+    }
+
+    private static Stream<RowExpr> decidingIn(RowExpr node) {
+        return switch (node.op()) {
+            case RowOp.Choose _ -> Stream.of(node.input(0));
+            case RowOp.Unary(UnaryOp function) when function.jumps() -> Stream.of(node);
+            case RowOp.Binary(BinaryOp function) when function.jumps() -> Stream.of(node);
+            case RowOp.Fold(RowFold function)
+            when function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX -> Stream.of(node);
+            default -> Stream.of(node).filter(other -> other.op().isLogical());
+        };
     }
 
     /** A site takes a range of 0 and -0 for a point, so each zero reaches a little way to both sides. */

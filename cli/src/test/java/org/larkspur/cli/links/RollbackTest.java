@@ -139,6 +139,27 @@ class RollbackTest {
     }
 
     @Test
+    void aLogThatIsPutBackUnderARunningSiteDoesNotConfirmItsNewStore() throws Exception {
+        new ProvisionalStore(site.root.resolve("marks")).begin();
+        world.restart(FIRST);
+        world.restart(SECOND);
+        world.cut(site.id.name());
+        world.restart(site);
+        moveCopies("", "-empty");
+        moveCopies("-backup", "");
+        world.heal(site.id.name());
+        world.advance(30);
+
+        world.hub().lead(2);
+        Future<Federation> job = world.opening(FIRST, "refused", LOANS);
+        world.advance(30);
+
+        assertThat(job).isNotDone();
+        assertThat(new ProvisionalStore(site.root.resolve("marks")).belongsWith(site.log))
+                .isFalse();
+    }
+
+    @Test
     void aStoreWhoseLogALeaderAcceptedOutlastsThatLog() throws Exception {
         ProvisionalStore store = new ProvisionalStore(world.lender2.root.resolve("marks"));
         store.begin();

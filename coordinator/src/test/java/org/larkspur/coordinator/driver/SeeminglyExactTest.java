@@ -80,6 +80,21 @@ class SeeminglyExactTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "abs(sign(b - a))",
+                "ifelse(b - a, 1, 0)",
+                "ceil(abs(b - a))",
+                "floor(a / b)",
+                "rowIndexMax(cbind(a, b))"
+            })
+    void norNeedTheyAtAnyOtherJump(String rows) {
+        scripts.assertFails(
+                "w = matrix('0.1 0.2 0.3', 3, 1); a = rowSums(X * t(w)); b = X %*% w; B = 1 + sum(" + rows + ")",
+                ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"sum(a == max(b))", "(max(abs(a - b)) == 0)"})
     @KnownIssue("R7: two spellings of one sum tie exactly if an aggregate lies between them and their comparison")
     void twoSpellingsNeedNotTieAcrossAnAggregate(String test) {

@@ -36,9 +36,12 @@ public final class BoundaryLog implements AutoCloseable {
 
     private record Entry(List<String> descriptions, byte[] message, CompletableFuture<Logged> receipt) {}
 
-    /** Is called on the log's thread. If it fails, so does that write. */
-    public interface FirstLineListener {
-        void willWrite(LogHead first) throws IOException;
+    /** Hears what decides which log this is. It is called on the log's thread, and if it fails, so does that write. */
+    public interface OriginListener {
+        default void willBeginWith(LogHead first) throws IOException {}
+
+        /** The files were changed under the site, and may now be another log's. */
+        default void reopened(BoundaryLog log) throws IOException {}
     }
 
     private static final Entry END = new Entry(List.of(), new byte[0], new CompletableFuture<>());
@@ -55,12 +58,12 @@ public final class BoundaryLog implements AutoCloseable {
     /** The hashes of scripts whose text is on disk in an earlier line. */
     private final Lru<String, Boolean> keptScripts = new Lru<>(SCRIPTS_REMEMBERED);
 
-    private boolean closed;
+    private volatile boolean closed;
     private boolean rotating;
     private boolean reopening;
     private boolean hadOlderSegment;
     private volatile LogHead head;
-    private volatile FirstLineListener firstLineListener = _ -> {};
+    private volatile OriginListener origin = new OriginListener() {};
     private volatile boolean failing;
     private volatile Optional<LinesLostException> lostSegments = Optional.empty();
     private final AtomicLong commits = new AtomicLong();
@@ -176,8 +179,8 @@ public final class BoundaryLog implements AutoCloseable {
         return false;
     }
 
-    public void beforeTheFirstLine(FirstLineListener listener) {
-        firstLineListener = listener;
+    public void watchOrigin(OriginListener listener) {
+        origin = listener;
     }
 
     /** Nothing is written, and so nothing leaves, from a check that finds a loss until one that finds none. */
@@ -340,7 +343,7 @@ public final class BoundaryLog implements AutoCloseable {
             }
         }
         if (head.seq() == 0 && !lines.isEmpty()) {
-            firstLineListener.willWrite(lines.getFirst().head());
+            origin.willBeginWith(lines.getFirst().head());
         }
         byte[] text = LogFolder.join(lines);
         for (LogCopy copy : copies) {
@@ -374,6 +377,9 @@ public final class BoundaryLog implements AutoCloseable {
         } catch (LinesLostException e) {
             seal(); // So that the next start knows of the loss, however this process ends.
             throw e;
+        }
+        if (!closed) {
+            origin.reopened(this);
         }
         long newest = newestSegment();
         for (LogCopy copy : copies) {

@@ -14,7 +14,7 @@ import org.larkspur.site.boundary.LogHead;
  * one whose log has yet to be put back, and which has published since. So until a leader has accepted its log, a file ties
  * the store to that log. The file is empty while the log must be, and otherwise names its first line.
  */
-public final class ProvisionalStore {
+public final class ProvisionalStore implements BoundaryLog.OriginListener {
     private final Path file;
     private boolean undecided;
 
@@ -36,7 +36,15 @@ public final class ProvisionalStore {
                 || (Files.size(file) > 0 && log.shows(JsonFile.read(file, LogHead.class)));
     }
 
-    synchronized void tieTo(LogHead firstLine) throws IOException {
+    @Override
+    public void reopened(BoundaryLog log) throws IOException {
+        if (!belongsWith(log)) {
+            throw new IOException("this is not the log that the store was made with. Start the site again");
+        }
+    }
+
+    @Override
+    public synchronized void willBeginWith(LogHead firstLine) throws IOException {
         if (undecided) {
             JsonFile.write(file, firstLine);
         }
@@ -51,11 +59,13 @@ public final class ProvisionalStore {
     }
 
     /** A leader has accepted the log. */
-    synchronized void confirm() {
+    synchronized void confirm(BoundaryLog log) {
         if (undecided) {
             try {
-                Files.deleteIfExists(file);
-                undecided = false;
+                if (belongsWith(log)) {
+                    Files.deleteIfExists(file);
+                    undecided = false;
+                }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

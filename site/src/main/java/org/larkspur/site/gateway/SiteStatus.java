@@ -37,7 +37,7 @@ final class SiteStatus {
         this.evaluator = evaluator;
         this.missing = missing;
         this.provisional = provisional;
-        log.beforeTheFirstLine(provisional::tieTo);
+        log.watchOrigin(provisional);
         missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
     }
 
@@ -47,7 +47,7 @@ final class SiteStatus {
 
     /** A leader sends its anchor before it says this. */
     void recordedByALeader(DataVersion version) {
-        provisional.confirm();
+        provisional.confirm(log);
         store.recordedByALeader(version);
     }
 

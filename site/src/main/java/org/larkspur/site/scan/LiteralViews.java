@@ -80,7 +80,7 @@ final class LiteralViews {
         return sum.scales()[col] > 0 && (constant != 0 || subtractsZero);
     }
 
-    private static boolean isPowerOfTwo(double value) {
+    static boolean isPowerOfTwo(double value) {
         return Math.abs(value) == Math.scalb(1.0, Math.getExponent(value));
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
@@ -55,7 +56,7 @@ final class SummationPlanner {
         RowExpr narrowExpr = leftIsWide ? right : left;
         Function<int[], CellLayout> layoutOf = at ->
                 leftIsWide ? new CellLayout(at, right.cols(), 1, true) : new CellLayout(at, 1, right.cols(), true);
-        Operand narrow = Operand.of(narrowExpr, views.get(narrowExpr), request);
+        Operand narrow = withItsOwnTerms(narrowExpr, Operand.of(narrowExpr, views.get(narrowExpr), request));
         Split split = splitter.split(wideExpr);
         List<Summation> sums = new ArrayList<>();
         for (Split.Folded part : split.folded()) {
@@ -66,12 +67,24 @@ final class SummationPlanner {
         }
         for (Split.Piece piece : split.rest()) {
             withRaw(
-                    piece.operand(),
+                    piece.at().length == wideExpr.cols() ? withItsOwnTerms(wideExpr, piece.operand()) : piece.operand(),
                     layoutOf.apply(piece.at()),
                     (wide, outer) ->
                             withRawNarrow(narrow, outer, (side, layout) -> sums.addAll(unfolded(wide, side, layout))));
         }
         return sums;
+    }
+
+    /** A view takes {@code x * (1 / 49)} for {@code x / 49}. That errs to one side, and so adds up over the rows. */
+    private Operand withItsOwnTerms(RowExpr expr, Operand operand) {
+        return operand instanceof Operand.Gathered(Table _, ColumnView view)
+                        && view.cols() <= MOST_EXACT_CELLS
+                        && !Exemptions.isSignedLabel(view, request)
+                        && IntStream.range(0, view.cols())
+                                .anyMatch(col -> view.columns()[col] != ColumnView.CONSTANT
+                                        && !LiteralViews.isPowerOfTwo(view.scales()[col]))
+                ? new Operand.Computed(expr, operand.raw())
+                : operand;
     }
 
     private void withRawNarrow(Operand narrow, CellLayout layout, BiConsumer<Operand, CellLayout> action) {

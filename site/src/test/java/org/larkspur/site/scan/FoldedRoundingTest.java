@@ -138,6 +138,16 @@ class FoldedRoundingTest {
         }
     }
 
+    /** 49 times the reciprocal of 49 is under 1, so that error would add up over the rows. */
+    @Test
+    void aNarrowSumOfWholeQuotientsIsExact(@TempDir Path spill) {
+        double[] flows = {7, -3, -4, 23, -12, -11};
+        try (Lender other = new Lender(Map.of(LOANS, table(ROWS, 1, (row, _) -> 49 * flows[row % 6])), spill)) {
+            Fragment sum = new Fragment.Sums(EVERYONE, zip(other.read(LOANS), DIVIDE, 49));
+            assertThat(((Cells) other.answer(sum)).values().values()).containsExactly(0);
+        }
+    }
+
     private void assertTiesHoldAt(RowExpr score, double cut) {
         lender.assertAnswers(new Fragment.Sums(EVERYONE, zip(score, GREATER, cut)));
         lender.assertAnswers(new Fragment.Sums(where(zip(score, GREATER_OR_EQUAL, cut)), loans.select(AGE)));

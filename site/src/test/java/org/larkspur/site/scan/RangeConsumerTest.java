@@ -68,11 +68,12 @@ class RangeConsumerTest {
         assertThat(answer(BinaryOp.MULTIPLY, 0.1, 0, Scope.FULL, 1e-6)).isInstanceOf(Cells.class);
     }
 
-    /** Each quotient is whole, and so is every partial sum. The scan multiplies by the rounded reciprocal. */
+    /** Each quotient is whole, and so is every partial sum. The scan multiplies a wide sum by the rounded reciprocal. */
     @Test
     void aFullRangeDoesNotVouchForWhatTheScanRoundedOnItsOwn(@TempDir Path spill) {
         double[] flows = {7, -3, -4, 23, -12, -11};
-        try (Lender other = new Lender(Map.of(LOANS, table(ROWS, 1, (row, _) -> 49 * flows[row % 6])), spill)) {
+        try (Lender other = new Lender(
+                Map.of(LOANS, table(ROWS, 8, (row, _) -> 49 * (flows[row % 6] + (row == 0 ? 1 : 0)))), spill)) {
             Fragment sum = new Fragment.Sums(EVERYONE, zip(other.read(LOANS), BinaryOp.DIVIDE, 49));
             Step leaf = new Step(List.of(), Step.EXACT);
             List<Step> steps = List.of(leaf, leaf, new Step(List.of(0, 1), Step.EXACT));
