@@ -50,9 +50,9 @@ public final class CoordinatorNode implements AutoCloseable {
     /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
     private Duration certifiedFor;
 
-    public CoordinatorNode(CoordinatorConfig config) throws IOException {
+    private CoordinatorNode(ListedSites listed) throws IOException {
         try {
-            assemble(config);
+            assemble(listed.config(), listed.edited());
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -76,7 +76,7 @@ public final class CoordinatorNode implements AutoCloseable {
         for (InetSocketAddress address : listed.config().addresses()) {
             PortWait.untilFree(address, PortWait.PATIENCE, LOG::warn);
         }
-        for (CoordinatorNode next = new CoordinatorNode(listed.config()); ; next = startOnceAble(listed)) {
+        for (CoordinatorNode next = new CoordinatorNode(listed); ; next = startOnceAble(listed)) {
             try (CoordinatorNode node = next) {
                 node.awaitReasonToRestart(listed, nanos);
             }
@@ -108,7 +108,7 @@ public final class CoordinatorNode implements AutoCloseable {
             Thread.sleep(WATCH_PERIOD);
             listed.reread();
             try {
-                return new CoordinatorNode(listed.config());
+                return new CoordinatorNode(listed);
             } catch (IOException | RuntimeException e) {
                 if (!e.toString().equals(trouble)) {
                     LOG.warn("the coordinator cannot start yet: {}", e.toString());
@@ -129,7 +129,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void assemble(CoordinatorConfig config) throws IOException {
+    private void assemble(CoordinatorConfig config, Instant edited) throws IOException {
         Credentials credentials = Credentials.load(config.ca(), config.certificate(), config.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.COORDINATOR))) {
             throw new IOException(
@@ -144,7 +144,7 @@ public final class CoordinatorNode implements AutoCloseable {
         LedgerRegister register = own(new LedgerRegister(ledger));
         Hub hub = own(new Hub(
                 config.sites().stream().map(SiteId::new).toList(),
-                ListingHistory.update(config.markDir(), config.sites(), Instant.now()),
+                ListingHistory.update(config.markDir(), config.sites(), edited, Instant.now()),
                 register,
                 Scheduler.system(),
                 config.wanBytesPerSecond()));

@@ -1,7 +1,9 @@
 package org.larkspur.coordinator;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.id.SiteId;
@@ -23,6 +25,15 @@ final class ListedSites {
 
     CoordinatorConfig config() {
         return config;
+    }
+
+    /** No earlier than the list's last change, unless the file was copied with its date. */
+    Instant edited() {
+        try {
+            return Files.getLastModifiedTime(file).toInstant();
+        } catch (IOException _) {
+            return Instant.now();
+        }
     }
 
     /** @return whether the list has changed. A file that is half written, or wrong, changes nothing. */

@@ -19,13 +19,19 @@ import org.slf4j.LoggerFactory;
 record ListingHistory(Map<String, Listing> sites) {
     private static final Logger LOG = LoggerFactory.getLogger(ListingHistory.class);
 
-    /** Notes how {@code listed} differs from the list of the last start. */
-    static Map<SiteId, Listing> update(Path markDir, List<String> listed, Instant now) throws IOException {
+    /**
+     * Notes how {@code listed} differs from the list of the last start. In doubt a site is needed, so a removal gets the
+     * earliest date that it can have, and an addition the latest.
+     */
+    static Map<SiteId, Listing> update(Path markDir, List<String> listed, Instant edited, Instant now)
+            throws IOException {
         Path file = markDir.resolve("sites.json");
         Optional<Map<String, Listing>> before = read(file);
         Map<String, Listing> after = new TreeMap<>(before.orElse(Map.of()));
-        after.replaceAll(
-                (site, last) -> last.listed() == listed.contains(site) ? last : last.reversedAt(now.toEpochMilli()));
+        long removedAt = Math.min(edited.toEpochMilli(), now.toEpochMilli());
+        after.replaceAll((site, last) -> last.listed() == listed.contains(site)
+                ? last
+                : last.reversedAt(last.listed() ? removedAt : now.toEpochMilli()));
         Listing added = before.isEmpty() ? Listing.FROM_THE_START : new Listing(true, now.toEpochMilli());
         listed.forEach(site -> after.putIfAbsent(site, added));
         if (!before.equals(Optional.of(after))) {
@@ -40,8 +46,12 @@ record ListingHistory(Map<String, Listing> sites) {
         }
         byte[] content = Files.readAllBytes(file);
         try {
-            return Optional.of(JsonFile.parse(content, ListingHistory.class).sites());
-        } catch (IOException e) {
+            Map<String, Listing> sites =
+                    JsonFile.parse(content, ListingHistory.class).sites();
+            return Optional.of(sites.keySet().stream()
+                    .map(SiteId::new)
+                    .collect(Collectors.toMap(SiteId::name, site -> sites.get(site.name()))));
+        } catch (IOException | IllegalArgumentException e) {
             LOG.warn("{} is damaged, and is begun anew: {}", file, e.getMessage());
             return Optional.empty();
         }

@@ -36,7 +36,26 @@ class ListingHistoryTest {
         assertThat(startAt(100, "north")).isEqualTo(Map.of(NORTH, Listing.FROM_THE_START));
     }
 
+    @Test
+    void soIsOneWithANameThatNoSiteCanHave() throws IOException {
+        startAt(100, "north");
+        Path file = marks.resolve("sites.json");
+        Files.writeString(file, Files.readString(file).replace("north", "/orth"));
+
+        assertThat(startAt(200, "north")).isEqualTo(Map.of(NORTH, Listing.FROM_THE_START));
+    }
+
+    /** The site may have been listed again elsewhere while this coordinator was down. */
+    @Test
+    void aRemovalDatesFromTheEditAndNotFromTheNextStart() throws IOException {
+        startAt(100, "north", "west");
+
+        assertThat(ListingHistory.update(marks, List.of("north"), Instant.ofEpochMilli(200), Instant.ofEpochMilli(900)))
+                .containsEntry(WEST, new Listing(false, 200));
+    }
+
     private Map<SiteId, Listing> startAt(long millis, String... listed) throws IOException {
-        return ListingHistory.update(marks, List.of(listed), Instant.ofEpochMilli(millis));
+        return ListingHistory.update(
+                marks, List.of(listed), Instant.ofEpochMilli(millis), Instant.ofEpochMilli(millis));
     }
 }

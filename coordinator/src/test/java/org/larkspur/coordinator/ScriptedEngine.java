@@ -114,6 +114,9 @@ public final class ScriptedEngine implements Engine {
 
     @Override
     public Set<DatasetName> datasets(Submission submission) {
+        if (submission.args().containsKey("deep")) {
+            throw new StackOverflowError();
+        }
         return submission.args().containsKey("remote") ? Set.of(new DatasetName("remote")) : Set.of();
     }
 

@@ -45,7 +45,7 @@ final class OutageWatch {
                     datasets.put(job, engine.datasets(documents.request(job).submission()));
                 }
                 found.put(job, asked.computeIfAbsent(datasets.get(job), engine::availability));
-            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }
         }

@@ -56,6 +56,21 @@ class JobLimitsTest {
     }
 
     @Test
+    void aScriptThatIsTooDeepToSurveyHoldsUpNoOther() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 9, 9, 9, DAY))) {
+            Analyst ada = cluster.leader().ada();
+            ada.submit("{'script': 'hold', 'args': {'remote': 1}}");
+            ada.submit("{'script': 'hold', 'args': {'deep': 1}}");
+            String other = ada.submit("{'script': 'draw'}");
+
+            cluster.engine.remote = Availability.DELAYED;
+
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> ada.job(other).get("state").asText().equals("COMPLETED"));
+        }
+    }
+
+    @Test
     void aJobGoesAheadOfThoseThatNeedAMissingSite() throws IOException {
         try (Coordinators cluster = start(new JobLimits(1, 1, 9, 9, 9, DAY))) {
             Analyst ada = cluster.leader().ada();

@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.larkspur.protocol.disk.FileStamp;
@@ -55,7 +56,11 @@ public final class PolicyFile {
 
     private Reading read(Optional<FileStamp> stamp) throws IOException {
         SitePolicy policy = JsonFile.read(file, SitePolicy.class);
-        return new Reading(stamp, policy, policy.approvalsBeside(file), Optional.empty());
+        try {
+            return new Reading(stamp, policy, policy.approvalsBeside(file), Optional.empty());
+        } catch (InvalidPathException e) {
+            throw new IOException("\"scripts\" has a name that no file can have", e);
+        }
     }
 
     private synchronized SitePolicy reread() {

@@ -65,6 +65,7 @@ class PolicyFileTest {
             strings = {
                 "",
                 "null",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"a\\u0000\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 50, \"analysts\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"analyst\": [\"bob\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
