@@ -6,7 +6,7 @@
 
 **Fix.** The replay with ranges remembers the spelling (`RangeTracker.Spelling`). Aggregates of two spellings get different names. So do two such products in one recipe, if they meet in a comparison (`BroadcastRanges`).
 What the sites compute for the script is unchanged.
-A tester of this fix got past it with `sign`, `floor`, `ifelse` and `rowIndexMax`, so every jump now counts as a comparison.
+A tester of this fix got past it with `sign`, `floor`, `ifelse` and `rowIndexMax`, and another with a filter, a divisor and a power. All of those now count as a comparison.
 
 **Tests.** `SeeminglyExactTest.twoSpellingsOfOneSumNeedNotTie`, `norNeedTheyAtAnyOtherJump`, and `spellingsThatAreExactOrAlikeOrGivenAMarginAreReturned` for the other side.
 

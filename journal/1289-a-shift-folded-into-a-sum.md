@@ -10,6 +10,9 @@ Residuals have both signs and add up to little, so the gradient of a fit that is
 A tester of this fix got past it with a contrast of earlier and later rows, whose weights add up to nothing, and was up to 4.6e-9 off. So the same holds where the batches' own sums of weights
 make it 32 times. That also takes in any weights on a column whose shift is over 32 deviations.
 
+**Still open (R12).** Another tester got past that with signs that alternate in runs shorter than a batch, and was up to 7.2e-9 off after cancelling all but one part in 100,000.
+Two cures are left to try: to follow the running sum of the weights within a batch, or to fold no shift of over about two deviations, which would slow every descent on standardized columns.
+
 **Tests.** `FoldedRoundingTest.aSumOfShiftedCellsIsNotRoundedAtTheSizeOfTheRawOnes` and the next.
 
 **Cost.** A plain or weighted sum of shifted columns takes the exact count, which may be a second pass at the site. So may the first turns of a descent on standardized columns. It takes no round trip more.

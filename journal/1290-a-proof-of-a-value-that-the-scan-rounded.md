@@ -9,6 +9,8 @@ That covers each of the scan's shortcuts, also those that [1288](1288-a-folded-s
 
 A tester of this fix found that the same sum, plus 1.5, was 1.6e-9 off on 2 million rows, where no proof was asked for: the error is one-sided, and outgrew what the perturbed runs allow.
 So a narrow operand that is scaled is now computed as it was written (`SummationPlanner`), and that sum is exact. A wide one is scaled once, after it is summed.
+Another tester got past that by binding the quotient beside stored columns, so up to 16 such columns are computed as written too. More are not (R11): that would compute a whole
+standardized table in each row, and its effect on a site's memory and limits has not been tried.
 
 **Tests.** `RangeConsumerTest.aFullRangeDoesNotVouchForWhatTheScanRoundedOnItsOwn`, on eight columns, and `FoldedRoundingTest.aNarrowSumOfWholeQuotientsIsExact`.
 

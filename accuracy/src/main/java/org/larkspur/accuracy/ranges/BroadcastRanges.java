@@ -145,7 +145,9 @@ final class BroadcastRanges {
         Map<Key, Integer> distinct = new HashMap<>();
         Map<RowExpr, Integer> positions = new IdentityHashMap<>();
         Set<RowExpr> divisors = withLooseZeros.isEmpty() ? Set.of() : LooseZeros.reachingADivisor(nodes);
-        Set<RowExpr> asWritten = rowSums.isEmpty() ? Set.of() : comparedAsWritten(nodes);
+        Set<RowExpr> asWritten = rowSums.isEmpty()
+                ? Set.of()
+                : comparedAsWritten(nodes, aggregate.cohort().filters());
         for (RowExpr node : nodes) {
             Step sent = endsOf(node);
             if (node.op() instanceof RowOp.Constant(Matrix row)
@@ -172,10 +174,11 @@ final class BroadcastRanges {
                 allowance));
     }
 
-    /** Only a jump tells two spellings apart, since {@code max(abs(a - b))} is how a script checks one by the other. */
-    private Set<RowExpr> comparedAsWritten(List<RowExpr> nodes) {
+    /** Only a filter, a jump or a pole tells two spellings apart, since {@code max(abs(a - b))} is how a script checks one by the other. */
+    private Set<RowExpr> comparedAsWritten(List<RowExpr> nodes, List<RowExpr> filters) {
         return RowExpr.inputsFirst(
-                        nodes.stream().flatMap(BroadcastRanges::decidingIn).toList())
+                        Stream.concat(filters.stream(), nodes.stream().flatMap(BroadcastRanges::decidingIn))
+                                .toList())
                 .stream()
                 .filter(node -> !rowSums.contains(node.op()))
                 .collect(Collectors.toSet());
@@ -186,6 +189,9 @@ final class BroadcastRanges {
             case RowOp.Choose _ -> Stream.of(node.input(0));
             case RowOp.Unary(UnaryOp function) when function.jumps() -> Stream.of(node);
             case RowOp.Binary(BinaryOp function) when function.jumps() -> Stream.of(node);
+            case RowOp.Binary(BinaryOp function) when function == BinaryOp.DIVIDE -> Stream.of(node.input(1));
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.POWER && !RangeCheck.isSquare(node) -> Stream.of(node);
             case RowOp.Fold(RowFold function)
             when function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX -> Stream.of(node);
             default -> Stream.of(node).filter(other -> other.op().isLogical());

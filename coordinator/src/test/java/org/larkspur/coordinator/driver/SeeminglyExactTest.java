@@ -72,6 +72,8 @@ class SeeminglyExactTest {
                 "w = matrix('1 2 5', 3, 1); R = round(X); B = 1 + sum(rowSums(R * t(w)) != R %*% w)",
                 "w = t(colMeans(X)); B = 1 + (max(abs(rowSums(X * t(w)) - X %*% w)) < 1e-9)",
                 "w = t(colMeans(X)); B = 1 + sum(abs(rowSums(X * t(w)) - X %*% w) > 1e-9)",
+                "w = t(colMeans(X)); B = 1 + (sum((rowSums(X * t(w)) - X %*% w) ^ 2) < 1e-9)",
+                "w = t(colMeans(X)); B = mean(rowSums(X * t(w)) / (100 + abs(X %*% w)))",
                 "w = t(colMeans(X)); B = 1 + sum(rowSums(X * t(w)) == rowSums(X * t(w)))",
                 "B = (sum(round(X)) == sum(rowSums(round(X)))) + (sum(X) == sum(X)) + (abs(sum(X) - sum(rowSums(X))) < 1e-9)"
             })
@@ -86,7 +88,11 @@ class SeeminglyExactTest {
                 "ifelse(b - a, 1, 0)",
                 "ceil(abs(b - a))",
                 "floor(a / b)",
-                "rowIndexMax(cbind(a, b))"
+                "rowIndexMax(cbind(a, b))",
+                "0 ^ abs(a - b)",
+                "atan(1 / (a - b))",
+                "abs(a - b) ^ 0.01",
+                "nrow(removeEmpty(target = X, margin = 'rows', select = a - b))"
             })
     void norNeedTheyAtAnyOtherJump(String rows) {
         scripts.assertFails(

@@ -41,12 +41,12 @@ public final class RunningSums {
      * @param weight the sum of the batch's weights
      */
     public void closeBatch(double[] batch, double weight) {
+        massOfBatchWeights += Math.abs(weight);
         // Short loops: in one long one the compiler runs out of room to inline, and boxes the vectors.
         batches.addBatch(batch, weight);
         if (twoMasses) {
             rawBatches.addBatch(batch, weight);
         }
-        massOfBatchWeights += Math.abs(weight);
         addSums(batch, weight);
         countHitsAndClear(batch);
     }

@@ -67,7 +67,9 @@ final class SummationPlanner {
         }
         for (Split.Piece piece : split.rest()) {
             withRaw(
-                    piece.at().length == wideExpr.cols() ? withItsOwnTerms(wideExpr, piece.operand()) : piece.operand(),
+                    withItsOwnTerms(
+                            piece.at().length == wideExpr.cols() ? wideExpr : wideExpr.select(piece.at()),
+                            piece.operand()),
                     layoutOf.apply(piece.at()),
                     (wide, outer) ->
                             withRawNarrow(narrow, outer, (side, layout) -> sums.addAll(unfolded(wide, side, layout))));

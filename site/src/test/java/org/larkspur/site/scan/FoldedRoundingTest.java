@@ -7,6 +7,7 @@ import static org.larkspur.site.scan.Lender.*;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -19,7 +20,9 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.testing.KnownIssue;
 
 /** Folding a shift or a scale into a product must not round what the script's own order leaves exact. */
 class FoldedRoundingTest {
@@ -119,10 +122,20 @@ class FoldedRoundingTest {
     /** The weights add up to nothing, but have one sign in nearly every batch. */
     @Test
     void norIsOneUnderAContrastOfEarlierAndLaterRows(@TempDir Path spill) {
+        assertContrastIsRight(ROWS, ROWS / 2, spill);
+    }
+
+    @Test
+    @KnownIssue("R12: a shifted sum is rounded at the size of the raw cells if its weights cancel within each batch")
+    void norIsOneUnderAContrastOfShortRunsOfRows(@TempDir Path spill) {
+        assertContrastIsRight(32_768, 32, spill);
+    }
+
+    private void assertContrastIsRight(int rows, int run, Path spill) {
         Matrix cells = table(
-                ROWS,
+                rows,
                 9,
-                (row, col) -> col < 8 ? Math.rint(7000 + 460 * random.nextGaussian()) / 10 : row < ROWS / 2 ? 1 : -1);
+                (row, col) -> col < 8 ? Math.rint(7000 + 460 * random.nextGaussian()) / 10 : 1 - 2 * (row / run % 2));
         try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
             RowExpr shifted = zip(other.read(LOANS).select(IntStream.range(0, 8).toArray()), SUBTRACT, 700.01);
             Fragment sums =
@@ -130,7 +143,7 @@ class FoldedRoundingTest {
             double[] found = ((Cells) other.answer(sums)).values().values();
             for (int col = 0; col < found.length; col++) {
                 int at = col;
-                BigDecimal exact = IntStream.range(0, ROWS)
+                BigDecimal exact = IntStream.range(0, rows)
                         .mapToObj(row -> new BigDecimal((cells.get(row, at) - 700.01) * cells.get(row, 8)))
                         .reduce(BigDecimal.ZERO, BigDecimal::add);
                 assertThat(found[col]).isCloseTo(exact.doubleValue(), within(1e-11));
@@ -145,6 +158,30 @@ class FoldedRoundingTest {
         try (Lender other = new Lender(Map.of(LOANS, table(ROWS, 1, (row, _) -> 49 * flows[row % 6])), spill)) {
             Fragment sum = new Fragment.Sums(EVERYONE, zip(other.read(LOANS), DIVIDE, 49));
             assertThat(((Cells) other.answer(sum)).values().values()).containsExactly(0);
+        }
+    }
+
+    @Test
+    void soIsOneThatIsBoundBesideStoredColumns(@TempDir Path spill) {
+        assertThat(lastSumOfQuotientsBesideStoredColumns(1, spill)).isZero();
+    }
+
+    @Test
+    @KnownIssue("R11: over 16 scaled columns beside others are multiplied by a reciprocal in each row")
+    void soAreManyThatAreBoundBesideStoredColumns(@TempDir Path spill) {
+        assertThat(lastSumOfQuotientsBesideStoredColumns(17, spill)).isZero();
+    }
+
+    private static double lastSumOfQuotientsBesideStoredColumns(int quotients, Path spill) {
+        double[] flows = {7, -3, -4, 23, -12, -11};
+        DatasetName second = new DatasetName("flows");
+        Matrix first = table(ROWS, 20, (row, col) -> (row + col) % 7);
+        try (Lender other = new Lender(
+                Map.of(LOANS, first, second, table(ROWS, quotients, (row, _) -> 49 * flows[row % 6])), spill)) {
+            RowExpr stored = other.read(LOANS);
+            RowExpr scaled = zip(other.read(second), DIVIDE, 49);
+            Cells sums = (Cells) other.answer(new Fragment.Sums(EVERYONE, RowExpr.concat(List.of(stored, scaled))));
+            return Math.abs(sums.values().get(0, stored.cols() + quotients - 1));
         }
     }
 
