@@ -546,3 +546,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1345](1345-bfgs-stops-short-along-a-dependence.md) | BFGS stopped short along a dependence |
 | [1346](1346-scores-beyond-a-links-clamp.md) | Scores beyond a link's clamp |
 | [1355](1355-an-expired-leader-kept-the-lead.md) | A leader whose certificate had expired kept the lead |
+| [1356](1356-four-leads-in-the-newest-fixes.md) | Four leads in the newest fixes |
