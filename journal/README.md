@@ -547,3 +547,5 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1346](1346-scores-beyond-a-links-clamp.md) | Scores beyond a link's clamp |
 | [1355](1355-an-expired-leader-kept-the-lead.md) | A leader whose certificate had expired kept the lead |
 | [1356](1356-four-leads-in-the-newest-fixes.md) | Four leads in the newest fixes |
+| [1357](1357-testers-and-two-more-checks.md) | Testers, and two more checks |
+| [1358](1358-heartbeats-from-a-stalled-log.md) | A site with a stalled log went on answering followers |

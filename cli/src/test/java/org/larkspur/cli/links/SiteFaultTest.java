@@ -9,6 +9,7 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -34,6 +35,19 @@ class SiteFaultTest {
     @AfterEach
     void stop() throws IOException {
         world.close();
+    }
+
+    /** The log's watch runs on the real clock, so the test waits for it. */
+    @Test
+    void aSiteWhoseLogHasStalledSpendsNoHeartbeatThatItLoggedBefore() throws Exception {
+        world.advance(10);
+        try (var _ = world.lender1.log.diskWatch().begin()) {
+            Thread.sleep(Duration.ofMillis(3100));
+            world.advance(20);
+
+            assertThat(world.hub(Simulation.SECOND).health().getFirst().silence())
+                    .isGreaterThan(Duration.ofSeconds(18));
+        }
     }
 
     @Test

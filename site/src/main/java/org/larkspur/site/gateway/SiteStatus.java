@@ -20,6 +20,9 @@ final class SiteStatus {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStatus.class);
 
     private static final Duration SLOW_DISK = Duration.ofSeconds(5);
+    /** A follower could still be sent heartbeats that were logged before, and would date the outage late if it came to lead. */
+    private static final Duration SLOW_LOG = Duration.ofSeconds(3);
+
     private static final Duration STALLED_DISK = Duration.ofSeconds(30);
 
     private final SiteStore store;
@@ -71,7 +74,7 @@ final class SiteStatus {
      * lasts as long as an outage that fails them.
      */
     boolean waitsForADisk() {
-        return evaluator.diskWatch().hasWaited(SLOW_DISK);
+        return evaluator.diskWatch().hasWaited(SLOW_DISK) || log.diskWatch().hasWaited(SLOW_LOG);
     }
 
     boolean hasStalledDisk() {

@@ -1,0 +1,1 @@
+# Testers, and two more checks
