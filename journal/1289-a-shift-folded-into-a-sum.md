@@ -10,7 +10,7 @@ Residuals have both signs and add up to little, so the gradient of a fit that is
 A tester of this fix got past it with a contrast of earlier and later rows, whose weights add up to nothing, and was up to 4.6e-9 off. So the same holds where the batches' own sums of weights
 make it 32 times. That also takes in any weights on a column whose shift is over 32 deviations.
 
-**Still open (R12).** Another tester got past that with signs that alternate in runs shorter than a batch, and was up to 7.2e-9 off after cancelling all but one part in 100,000.
+**Still open (R12).** Another tester got past that with signs that alternate in runs shorter than a batch, and was up to 9.2e-9 off after cancelling all but one part in 100,000: 29 of 48 such answers were wrong, and 1 of 16 with random signs.
 Two cures are left to try: to follow the running sum of the weights within a batch, or to fold no shift of over about two deviations, which would slow every descent on standardized columns.
 
 **Tests.** `FoldedRoundingTest.aSumOfShiftedCellsIsNotRoundedAtTheSizeOfTheRawOnes` and the next.
