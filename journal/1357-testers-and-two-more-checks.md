@@ -2,7 +2,7 @@
 
 Eight testers who had written none of the code tried to make the real programs lose data or answer wrongly. Four began at `e97cfa5e`: on faults, on the language, on the clients and the import, and on
 the operator's tools. Four more attacked the fixes. Each reported new bugs, and so did the last, so the search has not come back empty. Nearly all were found by reading the code and aiming at it, and not by random faults.
-Entries 1288 to 1290, 1305 to 1307 and 1320 to 1358 have them. R11, R12 and H26 are still open.
+Entries 1288 to 1290, 1305 to 1307 and 1320 to 1359 have them. R11, R12, H26 and H27 are still open.
 
 One report was no bug. A repeated `request_id` gives the first job with its own tolerance, as the API's description says.
 
@@ -51,6 +51,7 @@ Each run had two lenders, a partner and 5,000 rows, with at most 20 analysts. So
 | 10016 | hostile scripts | 0 | 144 | 97 | held |
 
 The fixes in [1356](1356-four-leads-in-the-newest-fixes.md) and [1358](1358-heartbeats-from-a-stalled-log.md), and the last ones in 1282 and 1290, came after that commit, and have had no tester.
+Run 10013 was repeated at `1737cdb8`. It kept the deadline, and **failed** D14: [H27](1359-a-version-given-up-before-the-result.md).
 
 ## The suites
 

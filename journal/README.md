@@ -549,3 +549,4 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1356](1356-four-leads-in-the-newest-fixes.md) | Four leads in the newest fixes |
 | [1357](1357-testers-and-two-more-checks.md) | Testers, and two more checks |
 | [1358](1358-heartbeats-from-a-stalled-log.md) | A site with a stalled log went on answering followers |
+| [1359](1359-a-version-given-up-before-the-result.md) | H27: a version that is given up before the result is stored |

@@ -1,6 +1,7 @@
 package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.scalar;
@@ -22,6 +23,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.testing.KnownIssue;
 
 /** A new leader carries an attempt on at its pinned versions, although the first lender has published since. */
 @Timeout(120)
@@ -135,6 +137,19 @@ class ResumptionTest {
 
         assertThat(world.lender1.versionsAfterUpkeep()).isOne();
         assertThatThrownBy(this::resume).isInstanceOf(PinnedVersionLost.class);
+    }
+
+    /** The driver closes an attempt when its script ends, which is before its result is stored. */
+    @Test
+    @KnownIssue("H27: a run gives up its versions before its result is durable")
+    void aRunWhoseResultWasNeverStoredCanStillBeResumedAtItsVersion() {
+        first.close();
+        world.advance(5);
+        world.lender1.versionsAfterUpkeep();
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+
+        assertThatCode(this::resume).doesNotThrowAnyException();
     }
 
     private Federation resume() throws Exception {
