@@ -56,4 +56,5 @@ Run 10013 was repeated at `1737cdb8`. It kept the deadline, and **failed** D14: 
 ## The suites
 
 No one run of `.ci/run` covers the last code. `core` and `accuracy` ran at `7a04a360`. One test failed there, since a benchmark's patch no longer applied, which is mended.
-`java`, `tools`, `modellers`, `privacy`, `joined`, `workers` and `known` passed at `5eec3a51`, which lacks only 1358. The stages' times, on 20 to 26 busy cores, add up to over 70 minutes.
+`java`, `tools`, `modellers`, `privacy`, `joined`, `workers`, `known`, all 13 fault scenarios and the demo passed at `5eec3a51`, which lacks only 1358.
+With 1358 the tests of `cli` passed, and so did the fuzzer on CI's 4,000 seeds: none was wrong, and 56 of 3,208 stable scripts were refused. The stages' times, on 20 to 26 busy cores, add up to over 70 minutes.
