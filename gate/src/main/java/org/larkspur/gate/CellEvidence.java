@@ -34,15 +34,19 @@ public final class CellEvidence {
     /** Adds the first {@code count} terms, and returns their plain sum. */
     public double add(double[] terms, int count) {
         variety.add(terms, 0, 1, count);
-        tile.measure(terms, count, leading.least());
+        double bar = leading.least();
+        tile.measure(terms, count, bar);
         sum.add(tile.sum());
         contributing += count - tile.zeros();
         solid += count - tile.faint();
         if (Double.isFinite(tile.mass())) {
             mass += tile.mass();
-            leading.addToRest(tile.notable() > 0 ? 0 : tile.mass());
-            for (int i = 0; i < count && tile.notable() > 0; i++) {
-                rank(Math.abs(terms[i]));
+            leading.addToRest(tile.plainMass());
+            for (int i = 0, left = tile.notable(); left > 0; i++) {
+                if (Math.abs(terms[i]) > bar) {
+                    rank(Math.abs(terms[i]));
+                    left--;
+                }
             }
         } else {
             for (int i = 0; i < count; i++) {

@@ -1,5 +1,7 @@
 package org.larkspur.gate;
 
+import static org.larkspur.kernels.scan.RunningSums.ROUNDING;
+
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.Lanes;
 import org.larkspur.kernels.scan.MagnitudeSums;
@@ -26,22 +28,7 @@ public final class Certificate {
     /** In place of a number of rows: nothing could be proved. */
     static final long IN_DOUBT = -1;
 
-    /** More than the relative rounding error of a batch's plain sum. */
-    private static final double ROUNDING = 0x1p-40;
-
     private static final double COMFORT = 1.25;
-
-    /** A shift is taken off each batch's sum, and may cancel so much of it. Beyond that, each term is shifted by itself. */
-    private static final double MOST_CANCELLATION = 1 << 12;
-
-    /**
-     * Under weights that mostly have one sign, a batch's raw sum grows with its rows, and is rounded at that size. The accuracy
-     * check allows only for the size of the shifted terms, so such a sum may cancel far less.
-     */
-    private static final double MOST_ONE_SIDED_CANCELLATION = 8;
-
-    /** The same within each batch, as under a trend. Weights of random signs reach this if the shift is as many deviations. */
-    private static final double MOST_CANCELLATION_IN_BATCHES = 32;
 
     private final Rules rules;
     private final SideEvidence side;
@@ -112,7 +99,7 @@ public final class Certificate {
         }
         double shift = columns.shifts()[col];
         double rawShift = columns.rawShifts()[col];
-        double largestCell = reach(col, 0) + Math.abs(shift) + Math.abs(rawShift);
+        double largestCell = largestCell(col);
         // The script scales each cell before it meets its weight, so a cell out of range is in doubt under any weights.
         if (!(largestCell * Math.max(1, weights.mass()) < 1 / Lanes.FAINT)
                 || (largestCell > 0 && largestCell < Lanes.FAINT)) {
@@ -128,18 +115,10 @@ public final class Certificate {
             return IN_DOUBT;
         } else if (shift == rawShift) {
             return ofUnshifted(col);
-        } else if (cancelsTooMuch(margin * Math.abs(shift), sums.mass(col))) {
-            return IN_DOUBT;
         }
         boolean rawProved = rawContributing(col) >= rules.threshold()
                 && isUndominated(col, rawShift, sums.rawBatches(), stack.rawSample(), margin);
         return rawProved && provablyVaried(col) ? rules.threshold() : IN_DOUBT;
-    }
-
-    private boolean cancelsTooMuch(double shift, double massOfBatches) {
-        return shift * weights.mass() > MOST_CANCELLATION * massOfBatches
-                || shift * Math.abs(weights.sum()) > MOST_ONE_SIDED_CANCELLATION * massOfBatches
-                || shift * stack.sums().massOfBatchWeights() > MOST_CANCELLATION_IN_BATCHES * massOfBatches;
     }
 
     /** The terms are the weights times a constant, so the weights' own exact evidence decides. */
@@ -184,7 +163,7 @@ public final class Certificate {
     /** Rule 4: the largest terms are at most the column's reach times the largest weights. */
     private boolean isUndominated(int col, double shift, MagnitudeSums batches, MagnitudeSums sample, double margin) {
         double twoLargest = reach(col, shift) * weights.twoLargest() * (1 + ROUNDING);
-        double noise = (reach(col, 0) + Math.abs(shift)) * weights.mass() * ROUNDING;
+        double noise = largestCell(col) * weights.mass() * ROUNDING;
         double leading = reach(col, shift) * leadingWeights * (1 + ROUNDING);
         double rest = Math.max(
                 batches.mass(col) - leading,
@@ -192,6 +171,11 @@ public final class Certificate {
         return twoLargest >= Lanes.FAINT
                 && !Rules.dominated(margin * twoLargest, batches.mass(col) - noise)
                 && !rules.concentrated(margin * leading, rest - noise, rows);
+    }
+
+    /** No cell is larger, shifted or raw. */
+    private double largestCell(int col) {
+        return reach(col, 0) + Math.abs(columns.shifts()[col]) + Math.abs(columns.rawShifts()[col]);
     }
 
     /** The largest magnitude in the shifted column. */

@@ -1,6 +1,5 @@
 package org.larkspur.gate;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.scan.RowPanel;
 
@@ -15,12 +14,11 @@ import org.larkspur.kernels.scan.RowPanel;
  * @param dense the panel's columns whose zeros are not expected to vouch for their variety
  */
 public record PanelColumns(int[] positions, double[] scales, double[] shifts, double[] rawShifts, int[] dense) {
-    /** A panel that holds the operand itself. */
-    public static PanelColumns identity(int cols) {
+    /** A panel that holds the operand's columns in their order, but for a scale each. */
+    public static PanelColumns scaledBy(double[] scales) {
+        int cols = scales.length;
         int[] all = IntStream.range(0, cols).toArray();
-        double[] ones = new double[cols];
-        Arrays.fill(ones, 1);
         double[] zeros = new double[RowPanel.strideFor(cols)];
-        return new PanelColumns(all, ones, zeros, zeros, all);
+        return new PanelColumns(all, scales, zeros, zeros, all);
     }
 }

@@ -42,10 +42,15 @@ public final class ReleaseGate {
 
     /** Judges a cell, counted row by row from 0. */
     public void sum(int cell, CellEvidence evidence) {
+        sum(cell, evidence, 1);
+    }
+
+    /** Judges a cell that is the evidence's sum times a positive factor, which no row has a part in. */
+    public void sum(int cell, CellEvidence evidence, double factor) {
         refuse(rules.judge(evidence));
-        admit(cell, evidence.sum(), evidence.contributing());
+        admit(cell, factor * evidence.sum(), evidence.contributing());
         if (evidence.finite()) {
-            noteCancellation(cell, evidence.likelySize());
+            noteCancellation(cell, factor * evidence.likelySize());
         }
     }
 
@@ -55,11 +60,11 @@ public final class ReleaseGate {
     }
 
     /** Returns whether the certificate proves the cell. If not, the cell must be counted exactly. */
-    public boolean sum(int cell, Certificate certificate, int column) {
+    public boolean sum(int cell, Certificate certificate, int column, double factor) {
         long contributing = certificate.contributing(column);
         if (contributing != Certificate.IN_DOUBT) {
-            admit(cell, certificate.value(column), contributing);
-            noteCancellation(cell, certificate.likelySize(column));
+            admit(cell, factor * certificate.value(column), contributing);
+            noteCancellation(cell, factor * certificate.likelySize(column));
         }
         return contributing != Certificate.IN_DOUBT;
     }

@@ -70,7 +70,7 @@ public final class StackedEvidence {
         private int batchRows;
         private double batchWeight;
 
-        /** Where a tile's products must be added, after {@link #expect}. */
+        /** Where a tile's shifted products must be added, after {@link #expect}. */
         public double[] batch() {
             return batch;
         }
@@ -100,7 +100,7 @@ public final class StackedEvidence {
 
         private void closeBatch() {
             synchronized (StackedEvidence.this) {
-                sums.closeBatch(batch, batchWeight);
+                sums.closeBatch(batch, batchWeight, ownWeights.mass());
             }
             batchRows = 0;
             batchWeight = 0;

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
@@ -66,6 +67,10 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         public boolean hasKink() {
             return ends.rows() >= 4
                     && IntStream.range(0, ends.cols()).anyMatch(cell -> ends.get(2, cell) < ends.get(3, cell));
+        }
+
+        private boolean excludesZero() {
+            return IntStream.range(0, ends.cols()).allMatch(cell -> ends.get(0, cell) > 0 || ends.get(1, cell) < 0);
         }
 
         public boolean isSampled() {
@@ -129,16 +134,42 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         List<RowExpr> nodes = nodes();
         boolean[] rounded = new boolean[steps.size()];
         boolean[] zero = new boolean[steps.size()];
+        boolean[] steady = new boolean[steps.size()];
         for (int at = 0; at < rounded.length; at++) {
             Step step = steps.get(at);
             boolean inherits = step.isRanged() || step.inputs.stream().anyMatch(input -> rounded[input]);
             long zeros = step.inputs.stream().filter(input -> zero[input]).count();
             RowOp op = nodes.get(at).op();
+            steady[at] =
+                    !inherits || (isLinear(at, nodes) && step.inputs.stream().allMatch(input -> steady[input]));
+            if (op instanceof RowOp.Product(Matrix factor) && factor.isZero() && steady[at] && !step.isRanged()) {
+                // However its columns were rounded, as when they are standardized, their product with zeros is not.
+                inherits = false;
+            }
             zero[at] = !inherits && isZero(op, zeros);
             boolean exactAtZero = zeros == 1 && op instanceof RowOp.Unary unary && unary.function() != UnaryOp.ACOS;
             rounded[at] = inherits || (rounds(nodes.get(at)) && !zero[at] && !exactAtZero);
         }
         return rounded;
+    }
+
+    /** Whether no rounding of a step's inputs can decide if it is finite, short of an overflow. */
+    private boolean isLinear(int at, List<RowExpr> nodes) {
+        Step step = steps.get(at);
+        return switch (nodes.get(at).op()) {
+            case RowOp.Constant _, RowOp.Product _ ->
+                Arrays.stream(step.ends.values()).allMatch(SafeRange::contains);
+            case RowOp.Select _, RowOp.Concat _ -> true;
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.DIVIDE -> {
+                int divisor = step.inputs.getLast();
+                yield nodes.get(divisor).op() instanceof RowOp.Constant(Matrix row)
+                        && Arrays.stream(row.values()).allMatch(cell -> cell != 0)
+                        && steps.get(divisor).excludesZero();
+            }
+            case RowOp.Binary(BinaryOp function) -> function.adds() || function == BinaryOp.MULTIPLY;
+            default -> false;
+        };
     }
 
     /** As the scores are in a fit's first turn. A row that is not finite gives NaN, which is as exact. */

@@ -37,9 +37,7 @@ public final class ColumnProducts {
         boolean pair = last - j <= 2;
         int strip = Lanes.FEW_REGISTERS && !pair ? NARROW_STRIP : STRIP;
         int end = stack.to(j, last);
-        for (int col = Math.max(0, end - Math.ceilDiv(end - stack.from(j, last), strip) * strip);
-                col < end;
-                col += strip) {
+        for (int col = firstStrip(stack.from(j, last), end, strip); col < end; col += strip) {
             if (pair) {
                 stripByTwo(panel, rows, from, to, col, stack, j);
             } else if (Lanes.FEW_REGISTERS) {
@@ -48,6 +46,11 @@ public final class ColumnProducts {
                 stripByFour(panel, rows, from, to, col, stack, j);
             }
         }
+    }
+
+    /** Where whole strips must start to cover some columns, and stay within the stride. */
+    static int firstStrip(int firstCol, int endCol, int strip) {
+        return Math.max(0, endCol - Math.ceilDiv(endCol - firstCol, strip) * strip);
     }
 
     /** Needs thirty-two registers. */

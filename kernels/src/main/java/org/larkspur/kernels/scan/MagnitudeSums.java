@@ -25,11 +25,10 @@ public final class MagnitudeSums {
         squares = new double[shifts.length];
     }
 
-    /** Adds a batch, given its sums of {@code cell * weight} and of the weights. */
-    void addBatch(double[] batch, double weight) {
-        DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
+    /** Adds a batch, given its sums of the values. */
+    void addBatch(double[] batch) {
         for (int col = 0; col < batch.length; col += LANES) {
-            DoubleVector value = at(shifts, col).fma(less, at(batch, col));
+            DoubleVector value = at(batch, col);
             at(mass, col).add(value.abs()).intoArray(mass, col);
             value.fma(value, at(squares, col)).intoArray(squares, col);
         }

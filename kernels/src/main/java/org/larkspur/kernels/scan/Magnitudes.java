@@ -4,12 +4,14 @@ import static org.larkspur.kernels.scan.Lanes.LANES;
 import static org.larkspur.kernels.scan.Lanes.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /** A summary of a tile's terms, taken in one sweep. If any term is not finite, neither is the mass. */
 public final class Magnitudes {
     private double sum;
     private double mass;
+    private double plainMass;
     private int notable;
     private int zeros;
     private int faint;
@@ -21,6 +23,7 @@ public final class Magnitudes {
         DoubleVector floor = DoubleVector.broadcast(SPECIES, Lanes.FAINT);
         DoubleVector sums = zero;
         DoubleVector masses = zero;
+        DoubleVector plainMasses = zero;
         int above = 0;
         int none = 0;
         int small = 0;
@@ -30,16 +33,20 @@ public final class Magnitudes {
             DoubleVector magnitude = term.abs();
             sums = sums.add(term);
             masses = masses.add(magnitude);
-            above += bar.lt(magnitude).trueCount();
+            VectorMask<Double> noted = bar.lt(magnitude);
+            plainMasses = plainMasses.add(magnitude.blend(zero, noted));
+            above += noted.trueCount();
             none += magnitude.eq(zero).trueCount();
             small += magnitude.lt(floor).trueCount();
         }
         sum = sums.reduceLanes(VectorOperators.ADD);
         mass = masses.reduceLanes(VectorOperators.ADD);
+        plainMass = plainMasses.reduceLanes(VectorOperators.ADD);
         for (int i = whole; i < count; i++) {
             double magnitude = Math.abs(terms[i]);
             sum += terms[i];
             mass += magnitude;
+            plainMass += magnitude > noteAbove ? 0 : magnitude;
             above += magnitude > noteAbove ? 1 : 0;
             none += magnitude == 0 ? 1 : 0;
             small += magnitude < Lanes.FAINT ? 1 : 0;
@@ -56,6 +63,11 @@ public final class Magnitudes {
     /** The sum of the magnitudes. */
     public double mass() {
         return mass;
+    }
+
+    /** The sum of the magnitudes that are not {@link #notable}. */
+    public double plainMass() {
+        return plainMass;
     }
 
     /** How many magnitudes exceed the one given. */

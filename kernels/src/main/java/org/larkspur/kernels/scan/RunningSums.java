@@ -13,19 +13,23 @@ import org.larkspur.kernels.dense.CompensatedSum;
  * bound the magnitudes of the terms from below, at no cost for each row.
  */
 public final class RunningSums {
+    /** More than the relative rounding error of a batch's plain sum. */
+    public static final double ROUNDING = 0x1p-40;
+
     private final double[] shifts;
+    private final double[] rawShifts;
     private final boolean twoMasses;
     private final double[] sums;
     private final double[] carries;
     private final MagnitudeSums batches;
     private final MagnitudeSums rawBatches;
     private final long[] hits;
-    private double massOfBatchWeights;
 
     /** @param rawShifts a second set of shifts, for which only the mass is wanted */
     public RunningSums(double[] shifts, double[] rawShifts) {
         int stride = shifts.length;
         this.shifts = shifts;
+        this.rawShifts = rawShifts;
         twoMasses = !Arrays.equals(shifts, rawShifts);
         sums = new double[stride];
         carries = new double[stride];
@@ -37,26 +41,38 @@ public final class RunningSums {
     /**
      * Moves a batch into the sums, and leaves it empty.
      *
-     * @param batch where {@link ColumnProducts} has added some rows' {@code cell * weight}
+     * @param batch some rows' sums of {@code (cell - shift) * weight}
      * @param weight the sum of the batch's weights
+     * @param weightMass no less than the sum of their magnitudes
      */
-    public void closeBatch(double[] batch, double weight) {
-        massOfBatchWeights += Math.abs(weight);
+    public void closeBatch(double[] batch, double weight, double weightMass) {
         // Short loops: in one long one the compiler runs out of room to inline, and boxes the vectors.
-        batches.addBatch(batch, weight);
+        batches.addBatch(batch);
+        addSums(batch);
         if (twoMasses) {
-            rawBatches.addBatch(batch, weight);
+            undoShifts(batch, weight, weightMass);
+            rawBatches.addBatch(batch);
         }
-        addSums(batch, weight);
         countHitsAndClear(batch);
     }
 
-    private void addSums(double[] batch, double weight) {
-        DoubleVector less = DoubleVector.broadcast(SPECIES, -weight);
+    /** Turns the batch into that of the raw cells. A sum that rounding may have made of nothing becomes zero. */
+    private void undoShifts(double[] batch, double weight, double weightMass) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector weights = DoubleVector.broadcast(SPECIES, weight);
+        for (int col = 0; col < batch.length; col += LANES) {
+            DoubleVector shift = at(shifts, col).sub(at(rawShifts, col));
+            DoubleVector raw = shift.fma(weights, at(batch, col));
+            DoubleVector noise = shift.abs().mul(ROUNDING * weightMass).add(Double.MIN_NORMAL);
+            raw.blend(zero, raw.abs().lt(noise)).intoArray(batch, col);
+        }
+    }
+
+    private void addSums(double[] batch) {
         for (int col = 0; col < batch.length; col += LANES) {
             DoubleVector carry = at(carries, col);
             DoubleVector before = at(sums, col);
-            DoubleVector term = at(shifts, col).fma(less, at(batch, col));
+            DoubleVector term = at(batch, col);
             DoubleVector after = before.add(term);
             DoubleVector taken = after.sub(before);
             DoubleVector lost = before.sub(after.sub(taken)).add(term.sub(taken));
@@ -81,7 +97,6 @@ public final class RunningSums {
             sums[col] = after;
             hits[col] += other.hits[col];
         }
-        massOfBatchWeights += other.massOfBatchWeights;
         batches.merge(other.batches);
         if (twoMasses) {
             rawBatches.merge(other.rawBatches);
@@ -100,11 +115,6 @@ public final class RunningSums {
         return rawBatches.mass(col);
     }
 
-    /** The magnitudes of the batches' sums of weights, added up. Times a shift, it is how much was taken off them. */
-    public double massOfBatchWeights() {
-        return massOfBatchWeights;
-    }
-
     public MagnitudeSums batches() {
         return batches;
     }
@@ -113,7 +123,7 @@ public final class RunningSums {
         return rawBatches;
     }
 
-    /** How many batches had a {@code cell * weight} that is not zero, at least. */
+    /** How many batches had a raw {@code cell * weight} that is not zero, at least. */
     public long hits(int col) {
         return hits[col];
     }

@@ -9,6 +9,7 @@ public final class VectorStack {
 
     double[][] weights = new double[TALLEST_BLOCK][];
     double[][] results = new double[TALLEST_BLOCK][];
+    double[][] shifts = new double[TALLEST_BLOCK][];
     private int[] firstCols = new int[TALLEST_BLOCK];
     private int[] endCols = new int[TALLEST_BLOCK];
     private final PanelRows rows;
@@ -27,6 +28,7 @@ public final class VectorStack {
         if (height == weights.length) {
             weights = Arrays.copyOf(weights, 2 * height);
             results = Arrays.copyOf(results, 2 * height);
+            shifts = Arrays.copyOf(shifts, 2 * height);
             firstCols = Arrays.copyOf(firstCols, 2 * height);
             endCols = Arrays.copyOf(endCols, 2 * height);
         }
@@ -41,6 +43,12 @@ public final class VectorStack {
         endCols[height++] = endCol;
         this.firstCol = Math.min(this.firstCol, firstCol - firstCol % Lanes.LANES);
         this.endCol = Math.max(this.endCol, Lanes.padded(endCol));
+    }
+
+    /** For {@link ShiftedProducts}, with a shift for each column. */
+    public void push(double[] weight, double[] shift, double[] result, int firstCol, int endCol) {
+        push(weight, result, firstCol, endCol);
+        shifts[height - 1] = shift;
     }
 
     /** A stack over all of a panel's columns. */

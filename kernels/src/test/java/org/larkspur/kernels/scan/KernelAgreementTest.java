@@ -107,6 +107,52 @@ class KernelAgreementTest {
         }
     }
 
+    @Test
+    void shiftedProductsOfEveryHeightAndWidth() {
+        for (int trial = 0; trial < 200; trial++) {
+            int cols = trial % 50 == 49 ? 600 + 10 * trial : 1 + random.nextInt(130);
+            fill(cols);
+            PanelRows on = someRows(random.nextDouble(-0.1, 1.2));
+            VectorStack stack = new VectorStack(on);
+            List<Job> jobs =
+                    Stream.generate(() -> job(on, cols)).limit(1 + trial % 5).toList();
+            for (Job job : jobs) {
+                System.arraycopy(wholeNumbers(ROWS), 0, job.scores, 0, ROWS);
+                stack.push(job.scores, job.weights, job.sums, job.first, job.end);
+            }
+
+            ShiftedProducts.accumulate(panel, stack);
+
+            for (Job job : jobs) {
+                double[] raw = ScalarTwins.columnProducts(cells, on.list(), on.count(), job.scores);
+                double total = Arrays.stream(job.scores, 0, on.count()).sum();
+                for (int col = job.first; col < job.end; col++) {
+                    assertThat(job.sums[col]).isCloseTo(raw[col] - job.weights[col] * total, within(0.0));
+                }
+            }
+        }
+    }
+
+    /** A sparse column's shifted batch is not zero, and neither is what rounding leaves when the shift is put back. */
+    @Test
+    void aBatchOfRawZerosIsNoHit() {
+        double[] shifts = new double[RowPanel.strideFor(1)];
+        shifts[0] = 0.1;
+        RunningSums sums = new RunningSums(shifts, new double[shifts.length]);
+        for (int batch = 0; batch < 100; batch++) {
+            double[] weights = random.doubles(2000).toArray();
+            double[] open = new double[shifts.length];
+            double total = 0;
+            for (double weight : weights) {
+                open[0] -= 0.1 * weight;
+                total += weight;
+            }
+            sums.closeBatch(open, total, total);
+        }
+        assertThat(sums.hits(0)).isZero();
+        assertThat(sums.rawMass(0)).isZero();
+    }
+
     private void assertProducts(Job job) {
         int[] on = job.rows.list();
         int many = job.rows.count();
@@ -257,15 +303,15 @@ class KernelAgreementTest {
     }
 
     @Test
-    void runningSumsTakeTheShiftsOffEachBatch() {
+    void runningSumsAlsoWeighEachBatchWithoutItsShifts() {
         int stride = RowPanel.strideFor(1);
         double[] shifts = new double[stride];
         shifts[0] = 2;
         RunningSums sums = new RunningSums(shifts, new double[stride]);
         double[] open = new double[stride];
         for (double batch : new double[] {10, 0, -3}) {
-            open[0] = batch;
-            sums.closeBatch(open, 1);
+            open[0] = batch - 2;
+            sums.closeBatch(open, 1, 1);
         }
         assertThat(sums.sum(0)).isEqualTo(8 - 2 - 5);
         assertThat(sums.mass(0)).isEqualTo(8 + 2 + 5);
@@ -284,7 +330,7 @@ class KernelAgreementTest {
         double plain = 0;
         for (int batch = 0; batch < batches; batch++) {
             open[0] = 0.1;
-            sums.closeBatch(open, 1);
+            sums.closeBatch(open, 1, 1);
             scalar.add(0.1);
             plain += 0.1;
         }

@@ -68,6 +68,15 @@ public class ScanKernelBenchmark {
     }
 
     @Benchmark
+    public void shiftedProducts(Stack stack) {
+        VectorStack vectors = new VectorStack(all);
+        for (int j = 0; j < stack.height; j++) {
+            vectors.push(scores[j], weights[j], sums[j], 0, COLS);
+        }
+        ShiftedProducts.accumulate(panel, vectors);
+    }
+
+    @Benchmark
     public double[] scalarColumnProduct() {
         return ScalarTwins.columnProducts(cells, rows, ROWS, scores[0]);
     }
@@ -89,7 +98,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void closeBatch() {
-        running.closeBatch(sums[0], 1);
+        running.closeBatch(sums[0], 1, 1);
     }
 
     @Benchmark

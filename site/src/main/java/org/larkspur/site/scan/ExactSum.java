@@ -89,7 +89,8 @@ final class ExactSum implements Summation {
 
     @Override
     public ScanConsumer.Accumulator newAccumulator(RowProgram.Frame frame) {
-        return new Accumulator(wide.bindColumns(frame), narrow.bindColumns(frame));
+        return new Accumulator(
+                wide.roughlyScaled().bindColumns(frame), narrow.roughlyScaled().bindColumns(frame));
     }
 
     @Override
@@ -116,7 +117,9 @@ final class ExactSum implements Summation {
         }
         for (int i = 0; i < cells.length; i++) {
             if (layout.released()) {
-                gate.sum(layout.cell(cells[i] / narrow.cols(), cells[i] % narrow.cols()), evidence.ofCells[i]);
+                int column = cells[i] / narrow.cols();
+                int k = cells[i] % narrow.cols();
+                gate.sum(layout.cell(column, k), evidence.ofCells[i], wide.restOfScale(column) * narrow.restOfScale(k));
             } else {
                 gate.implied(evidence.ofCells[i]);
             }

@@ -15,10 +15,9 @@ import org.larkspur.site.store.Table;
 /**
  * A {@link ColumnView} whose shifts and scales are folded into the weights, so that it is read straight off a panel.
  *
- * <p>Folding a shift takes it off the sum instead of the cell, so the rounding error grows with the shift and not with
- * what is left. The column's statistics only tell where that is likely to be harmless. What decides is the check of
- * each row's score ({@link FoldedProduct}) and of each sum ({@code Certificate}), which fall back on the script's own
- * order.
+ * <p>A sum over the rows shifts each cell first, as the script does. A row's score has the shifts taken off afterwards, so
+ * its rounding error grows with the shift and not with what is left. The column's statistics only tell where that is likely
+ * to be harmless. What decides is the check of each score ({@link FoldedProduct}), which falls back on the script's own order.
  *
  * @param asWritten the same columns, for that fallback
  */
@@ -32,6 +31,11 @@ record FoldedView(
 
     /** A base is not shared if it has more than so many times the columns that are wanted of it. */
     private static final int MOST_COMPUTED_IN_VAIN = 4;
+
+    /** Whether any of the panel's cells differs from the view's by more than its scale. */
+    boolean isShifted() {
+        return Arrays.stream(columns.shifts(), firstCol, endCol).anyMatch(shift -> shift != 0);
+    }
 
     /** The columns of a view that can be folded together, ascending. */
     static int[] foldableColumns(ColumnView view, Table table) {

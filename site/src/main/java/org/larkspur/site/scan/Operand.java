@@ -44,6 +44,20 @@ sealed interface Operand {
     /** The dataset's own columns, if these are shifted copies of them. The gate looks through a shift. */
     Optional<Operand> raw();
 
+    /**
+     * As a side of a sum: the same columns, with only the power of two of each scale, which rounds nothing. The sum is then
+     * multiplied once by {@link #restOfScale}. In each row, the error of taking {@code x * (1 / 49)} for {@code x / 49} would
+     * add up.
+     */
+    default Operand roughlyScaled() {
+        return this;
+    }
+
+    /** From 1 to under 2. */
+    default double restOfScale(int col) {
+        return 1;
+    }
+
     /** One that needs nothing of the pass's program. */
     sealed interface Direct extends Operand {
         Direct select(int[] chosen);
@@ -108,6 +122,22 @@ sealed interface Operand {
         @Override
         public Gathered select(int[] chosen) {
             return new Gathered(table, view.select(chosen));
+        }
+
+        @Override
+        public Gathered roughlyScaled() {
+            double[] scales = new double[cols()];
+            Arrays.setAll(scales, col -> view.scales()[col] / restOfScale(col));
+            return new Gathered(
+                    table,
+                    new ColumnView(
+                            view.dataset(), view.columns(), view.shifts(), scales, view.exact(), view.rescaled()));
+        }
+
+        @Override
+        public double restOfScale(int col) {
+            double scale = Math.abs(view.scales()[col]);
+            return view.columns()[col] == ColumnView.CONSTANT ? 1 : Math.scalb(scale, -Math.getExponent(scale));
         }
 
         @Override

@@ -188,7 +188,7 @@ final class StackedSum implements Summation {
 
     private boolean proved(ReleaseGate gate, Certificate certificate, int column, int k) {
         return layout.released()
-                ? gate.sum(layout.cell(column, k), certificate, column)
+                ? gate.sum(layout.cell(column, k), certificate, column, narrow.restOfScale(k))
                 : gate.implied(certificate, column);
     }
 
@@ -213,9 +213,10 @@ final class StackedSum implements Summation {
         private final boolean inPlace = narrow instanceof Operand.Computed && narrow.cols() == 1;
 
         Accumulator(RowProgram.Frame frame) {
-            narrowValues = narrow.bind(frame);
-            wideValues =
-                    wide instanceof WideSide.Copied copied ? copied.operand().bind(frame) : null;
+            narrowValues = narrow.roughlyScaled().bind(frame);
+            wideValues = wide instanceof WideSide.Copied copied
+                    ? copied.operand().roughlyScaled().bind(frame)
+                    : null;
             Arrays.setAll(partials, k -> totals[k].new PartialSum());
             Arrays.setAll(batches, k -> partials[k].batch());
             Arrays.setAll(weights, _ -> inPlace ? frame.values(narrow.roots().getFirst()) : new double[Tile.ROWS]);

@@ -77,7 +77,7 @@ final class SummationPlanner {
         return sums;
     }
 
-    /** A view takes {@code x * (1 / 49)} for {@code x / 49}. That errs to one side, and so adds up over the rows. */
+    /** A sum of {@code x / 49} that is scaled afterwards may miss a whole number. Few columns can afford the script's own terms. */
     private Operand withItsOwnTerms(RowExpr expr, Operand operand) {
         return operand instanceof Operand.Gathered(Table _, ColumnView view)
                         && view.cols() <= MOST_EXACT_CELLS

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
+import org.larkspur.kernels.scan.ShiftedProducts;
 import org.larkspur.kernels.scan.VectorStack;
 
 /** The products and sums that the consumers on one thread want of one table: a stack of each for each cohort. */
@@ -14,6 +15,7 @@ final class TableStacks {
     private final PanelSource source;
     private final List<VectorStack> products = new ArrayList<>();
     private final List<VectorStack> sums = new ArrayList<>();
+    private final List<VectorStack> shiftedSums = new ArrayList<>();
     private final long[] wanted = new long[Tile.WORDS];
 
     private VectorStack[] all;
@@ -30,6 +32,10 @@ final class TableStacks {
 
     VectorStack sums(Tile tile) {
         return stackFor(tile, sums);
+    }
+
+    VectorStack shiftedSums(Tile tile) {
+        return stackFor(tile, shiftedSums);
     }
 
     /** Cohorts are added one after another. */
@@ -60,11 +66,14 @@ final class TableStacks {
         for (VectorStack stack : sums) {
             ColumnProducts.accumulate(panel, stack);
         }
+        for (VectorStack stack : shiftedSums) {
+            ShiftedProducts.accumulate(panel, stack);
+        }
     }
 
     private void arrange() {
 
-        all = Stream.concat(products.stream(), sums.stream()).toArray(VectorStack[]::new);
+        all = Stream.of(products, sums, shiftedSums).flatMap(List::stream).toArray(VectorStack[]::new);
         firstCol = source.cols();
         for (VectorStack stack : all) {
             firstCol = Math.min(firstCol, stack.firstCol());

@@ -30,9 +30,14 @@ public final class TileSchedule {
         steps.add(step);
     }
 
-    /** Asks for the rows, each times its weight, to be added to {@code into} once the steps have run. */
+    /** Asks for the rows, each less the view's shifts and times its weight, to be added to {@code into} once the steps have run. */
     void accumulate(FoldedView view, double[] weights, double[] into) {
-        stacksOn(view).sums(tile).push(weights, into, view.firstCol(), view.endCol());
+        double[] shifts = view.columns().shifts();
+        if (view.isShifted()) {
+            stacksOn(view).shiftedSums(tile).push(weights, shifts, into, view.firstCol(), view.endCol());
+        } else {
+            stacksOn(view).sums(tile).push(weights, into, view.firstCol(), view.endCol());
+        }
     }
 
     List<Step> steps() {

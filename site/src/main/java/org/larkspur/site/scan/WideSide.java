@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PanelColumns;
 import org.larkspur.gate.Rules;
@@ -53,7 +54,11 @@ sealed interface WideSide {
 
     record Copied(Operand operand, PanelColumns columns) implements WideSide {
         Copied(Operand operand) {
-            this(operand, PanelColumns.identity(operand.cols()));
+            this(
+                    operand,
+                    PanelColumns.scaledBy(IntStream.range(0, operand.cols())
+                            .mapToDouble(operand::restOfScale)
+                            .toArray()));
         }
 
         @Override

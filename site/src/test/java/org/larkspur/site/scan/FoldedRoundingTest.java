@@ -22,7 +22,6 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.testing.KnownIssue;
 
 /** Folding a shift or a scale into a product must not round what the script's own order leaves exact. */
 class FoldedRoundingTest {
@@ -126,7 +125,6 @@ class FoldedRoundingTest {
     }
 
     @Test
-    @KnownIssue("R12: a shifted sum is rounded at the size of the raw cells if its weights cancel within each batch")
     void norIsOneUnderAContrastOfShortRunsOfRows(@TempDir Path spill) {
         assertContrastIsRight(32_768, 32, spill);
     }
@@ -167,7 +165,6 @@ class FoldedRoundingTest {
     }
 
     @Test
-    @KnownIssue("R11: over 16 scaled columns beside others are multiplied by a reciprocal in each row")
     void soAreManyThatAreBoundBesideStoredColumns(@TempDir Path spill) {
         assertThat(lastSumOfQuotientsBesideStoredColumns(17, spill)).isZero();
     }
