@@ -46,6 +46,14 @@ final class SiteMetrics {
         counter("scanned.bytes", "Read from the store by the scan", scan(ScanGauges::scannedBytes));
         counter("passes", "Blocks read, in passes over their tables", scan(ScanGauges::passes));
         counter(
+                "slow.terms",
+                "Terms of stacked products that were summed one by one, for the gate",
+                site -> site.evaluator().slowPaths().terms());
+        counter(
+                "slow.rows",
+                "Rows that were checked with ranges, for the accuracy check",
+                site -> site.evaluator().slowPaths().rangedRows());
+        counter(
                 "boundary.lines",
                 "Lines in the boundary log",
                 site -> site.log().head().seq());

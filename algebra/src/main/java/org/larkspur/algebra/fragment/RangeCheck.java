@@ -160,6 +160,7 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
             case RowOp.Constant _, RowOp.Product _ ->
                 Arrays.stream(step.ends.values()).allMatch(SafeRange::contains);
             case RowOp.Select _, RowOp.Concat _ -> true;
+            case RowOp.Unary(UnaryOp function) -> function == UnaryOp.NEGATE;
             case RowOp.Binary(BinaryOp function)
             when function == BinaryOp.DIVIDE -> {
                 int divisor = step.inputs.getLast();

@@ -41,6 +41,7 @@ import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.scan.SlowPaths;
 import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Snapshot;
@@ -53,6 +54,7 @@ public final class Evaluator implements AutoCloseable {
     private final Scan passes;
     private final SharedAggregates aggregates;
     private final MomentService moments;
+    private final SlowPaths slowPaths;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
     private final Map<AttemptId, Integer> openSteps = new ConcurrentHashMap<>();
     private volatile boolean closed;
@@ -72,6 +74,7 @@ public final class Evaluator implements AutoCloseable {
         scan = new SharedScan(threads, memory);
         passes = workers.apply(scan);
         PlainAggregates plain = new PlainAggregates(passes);
+        slowPaths = plain.slowPaths();
         aggregates = new SharedAggregates(plain);
         moments = new MomentService(passes, plain, memory.work());
     }
@@ -195,6 +198,8 @@ public final class Evaluator implements AutoCloseable {
         Function<RangeCheck, Matrix> values =
                 check -> ((Cells) judged[work.fragments().indexOf(check.fragment())].answer()).values();
         for (CheckGroup group : CheckGroup.of(cleared)) {
+            slowPaths.countRangedRows(
+                    request.rows(group.checks().getFirst().fragment().cohort().base()));
             running.add(plans.add(
                             group.checks().stream()
                                     .map(RangeCheck::fragment)
@@ -255,6 +260,10 @@ public final class Evaluator implements AutoCloseable {
 
     public DiskWatch diskWatch() {
         return memory.diskWatch();
+    }
+
+    public SlowPaths slowPaths() {
+        return slowPaths;
     }
 
     public WorkerGauges workerGauges() {

@@ -34,6 +34,10 @@ public final class PlainAggregates {
         this.scan = scan;
     }
 
+    public SlowPaths slowPaths() {
+        return statistics.slowPaths();
+    }
+
     /** A fragment between its passes. */
     private record Pending(ReleaseGate gate, List<Summation> doubts) {}
 

@@ -16,6 +16,7 @@ final class ScanStatistics {
     private static final int MOST_WATCHED_WORDS = 1 << 20;
     private static final int ENTRY_WORDS = 64;
 
+    private final SlowPaths slowPaths = new SlowPaths();
     private final Cache<Side, SideEvidence> sides = Caffeine.newBuilder()
             .maximumWeight(MOST_BYTES_OF_SIDES)
             .<Side, SideEvidence>weigher((_, evidence) -> (int) Math.min(Integer.MAX_VALUE, evidence.bytes()))
@@ -37,6 +38,10 @@ final class ScanStatistics {
 
     /** The products of one shape that an attempt asks for, iteration after iteration. */
     record RepeatedProduct(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}
+
+    SlowPaths slowPaths() {
+        return slowPaths;
+    }
 
     Optional<SideEvidence> evidence(Side side) {
         return Optional.ofNullable(sides.getIfPresent(side));

@@ -74,6 +74,7 @@ final class StackedSum implements Summation {
 
     private List<Summation> exactly(BitSet cells) {
         int[] all = cells.stream().toArray();
+        statistics.slowPaths().countTerms(all.length, product.cohort().rows());
         List<Summation> sums = new ArrayList<>();
         for (int from = 0; from < all.length; from += mostExactAtOnce()) {
             int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + mostExactAtOnce()));
