@@ -1,6 +1,7 @@
 """A site that is taken out of `sites` is in no result (S11), and it is not called sound (P2)."""
 
 import json
+from pathlib import Path
 
 import numpy as np
 
@@ -34,3 +35,25 @@ def test_a_site_is_removed_and_put_back_while_the_coordinator_runs(tmp_path):
         hub.write_text(json.dumps(settings))
         eventually(lambda: cluster.is_ready("south") and cluster.leader(), 120, "south to be back")
         assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
+
+
+def test_two_coordinators_remove_a_site_while_the_third_is_down_and_one_cannot(tmp_path):
+    write_split(tmp_path / "data", "loans", np.full((300, 1), 2.0), {"north": 100, "south": 200})
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1, coordinators=3) as cluster:
+        assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
+        leader = eventually(cluster.leader, 120, "a leader")
+        follower, down = (node for node in cluster.nodes if node.startswith("coordinator") and node != leader)
+        cluster.kill(down)
+
+        def drop_south(node):
+            file = cluster.folder / "nodes" / node / "config.json"
+            file.write_text(json.dumps(json.loads(file.read_text()) | {"sites": ["north"]}))
+
+        drop_south(follower)
+        output = Path(cluster.nodes[follower]["output"])
+        eventually(lambda: output.read_text().count("serves analysts") == 2, 120, "the follower to start again")
+        assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
+
+        drop_south(leader)
+        eventually(lambda: not cluster.is_ready("south") and cluster.leader(), 120, "a leader that does without south")
+        assert cluster.run(TOTAL, {}).outputs["total"].item() == 200

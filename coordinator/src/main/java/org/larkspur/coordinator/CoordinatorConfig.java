@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.ApiConfig;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.Retention;
@@ -89,6 +90,10 @@ public record CoordinatorConfig(
                 wanMbit,
                 others,
                 coordinators);
+    }
+
+    List<SiteId> siteIds() {
+        return sites.stream().map(SiteId::new).toList();
     }
 
     double wanBytesPerSecond() {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.larkspur.algebra.id.AttemptId;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.ApiServer;
 import org.larkspur.coordinator.api.Sites;
 import org.larkspur.coordinator.driver.Driver;
@@ -50,9 +49,9 @@ public final class CoordinatorNode implements AutoCloseable {
     /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
     private Duration certifiedFor;
 
-    private CoordinatorNode(ListedSites listed) throws IOException {
+    private CoordinatorNode(ConfigFile settings) throws IOException {
         try {
-            assemble(listed.config(), listed.edited());
+            assemble(settings.config());
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -71,27 +70,27 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     static void serve(Path file, LongSupplier nanos) throws IOException, InterruptedException {
-        ListedSites listed = new ListedSites(file);
+        ConfigFile settings = new ConfigFile(file);
         // Before the ledger opens, since a leader that then failed to listen would have spent an attempt of each job.
-        for (InetSocketAddress address : listed.config().addresses()) {
+        for (InetSocketAddress address : settings.config().addresses()) {
             PortWait.untilFree(address, PortWait.PATIENCE, LOG::warn);
         }
-        for (CoordinatorNode next = new CoordinatorNode(listed); ; next = startOnceAble(listed)) {
+        for (CoordinatorNode next = new CoordinatorNode(settings); ; next = startOnceAble(settings)) {
             try (CoordinatorNode node = next) {
-                node.awaitReasonToRestart(listed, nanos);
+                node.awaitReasonToRestart(settings, nanos);
             }
         }
     }
 
-    private void awaitReasonToRestart(ListedSites listed, LongSupplier nanos) throws InterruptedException {
+    private void awaitReasonToRestart(ConfigFile settings, LongSupplier nanos) throws InterruptedException {
         long began = nanos.getAsLong();
         while (ledger.status().role() != ReplicaStatus.Role.STOPPED) {
             Thread.sleep(WATCH_PERIOD);
-            if (listed.reread()) {
+            if (settings.reread()) {
                 return;
             }
             // Its open links would keep it the leader, though no analyst can reach it. No peer accepts a new one.
-            if (listed.config().coordinators().size() > 1
+            if (settings.config().coordinators().size() > 1
                     && ledger.status().role() == ReplicaStatus.Role.LEADER
                     && Duration.ofNanos(nanos.getAsLong() - began).compareTo(certifiedFor) > 0) {
                 LOG.error("the certificate has expired, so the coordinator starts again, and another may lead");
@@ -102,13 +101,13 @@ public final class CoordinatorNode implements AutoCloseable {
                 "the ledger has stopped, most likely since it could not write to its disk; the coordinator will start again once it can");
     }
 
-    private static CoordinatorNode startOnceAble(ListedSites listed) throws InterruptedException {
+    private static CoordinatorNode startOnceAble(ConfigFile settings) throws InterruptedException {
         String trouble = null;
         while (true) {
             Thread.sleep(WATCH_PERIOD);
-            listed.reread();
+            settings.reread();
             try {
-                return new CoordinatorNode(listed);
+                return new CoordinatorNode(settings);
             } catch (IOException | RuntimeException e) {
                 if (!e.toString().equals(trouble)) {
                     LOG.warn("the coordinator cannot start yet: {}", e.toString());
@@ -129,7 +128,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void assemble(CoordinatorConfig config, Instant edited) throws IOException {
+    private void assemble(CoordinatorConfig config) throws IOException {
         Credentials credentials = Credentials.load(config.ca(), config.certificate(), config.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.COORDINATOR))) {
             throw new IOException(
@@ -142,17 +141,14 @@ public final class CoordinatorNode implements AutoCloseable {
 
         ledger = own(new Ledger(config.ledger(credentials)));
         LedgerRegister register = own(new LedgerRegister(ledger));
-        Hub hub = own(new Hub(
-                config.sites().stream().map(SiteId::new).toList(),
-                ListingHistory.update(config.markDir(), config.sites(), edited, Instant.now()),
-                register,
-                Scheduler.system(),
-                config.wanBytesPerSecond()));
+        ledger.siteLists().show(config.sites());
+        MembershipReview membership = own(new MembershipReview(config, register, ledger.siteLists()));
+        Hub hub = own(new Hub(config.siteIds(), register, Scheduler.system(), config.wanBytesPerSecond()));
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
-        ledger.start(new LeadershipListener(ledger, register, hub, jobs));
+        ledger.start(new LeadershipListener(ledger, register, membership, hub, jobs));
         parts.push(ledger);
         own(new ApiServer(
                 config.api(credentials),
@@ -191,11 +187,13 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** Jobs run only while the hub leads, so they start after it and stop before it. */
-    private record LeadershipListener(Ledger ledger, LedgerRegister register, Hub hub, Jobs jobs)
+    private record LeadershipListener(
+            Ledger ledger, LedgerRegister register, MembershipReview membership, Hub hub, Jobs jobs)
             implements Leadership {
         @Override
         public void lead(LeaderTerm leaderTerm) {
             register.writeUnder(leaderTerm);
+            membership.lead(leaderTerm);
             hub.lead(
                     leaderTerm.term(),
                     ledger.unfinished().stream()
@@ -207,6 +205,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
         @Override
         public void stepDown() {
+            membership.stepDown();
             hub.leaveAttemptsOpen();
             jobs.stepDown();
             hub.stepDown();

@@ -10,7 +10,6 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +26,6 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
-import org.larkspur.coordinator.federation.Listing;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
@@ -35,13 +33,18 @@ import org.larkspur.protocol.codec.Announcement;
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)
 class MembershipTest {
+    private static final String THIRD = "third";
     private static final long FAR_AHEAD = 1L << 50;
 
     private Simulation world;
+    private List<SiteId> all;
+    private List<SiteId> withoutLender2;
 
     @BeforeEach
     void build(@TempDir Path root) throws IOException {
         world = new Simulation(root);
+        all = List.of(world.lender1.id, world.lender2.id, world.partner.id);
+        withoutLender2 = List.of(world.lender1.id, world.partner.id);
     }
 
     @AfterEach
@@ -80,10 +83,15 @@ class MembershipTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSiteThatHasJoinedIsNeededUnderALeaderThatDoesNotListItYet(boolean wasOnceRemoved) throws Exception {
-        leadWith(2, new Listing(true, 200));
+        if (wasOnceRemoved) {
+            leadWith(2, Map.of(FIRST, all, SECOND, all, THIRD, all));
+            leadWith(3, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+        }
+        world.review(THIRD, Map.of(FIRST, withoutLender2, SECOND, withoutLender2, THIRD, all));
+        leadAnew(4);
         world.started().advance(3);
 
-        leadWith(3, wasOnceRemoved ? new Listing(false, 100) : null);
+        leadWith(5, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
         Future<Federation> job = world.opening(FIRST, "job", LOANS);
         world.advance(20);
 
@@ -92,32 +100,49 @@ class MembershipTest {
         assertThat(world.hub().ready()).isFalse();
         assertThat(world.ask(world.open("other", BUREAU), scoreOf(BUREAU))).hasSize(1);
 
-        leadWith(4, new Listing(true, 300));
+        leadWith(6, Map.of(FIRST, all));
         assertThat(opened("listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
     }
 
     @Test
-    void aSiteThatIsRemovedStaysSoWhoeverLeadsMeanwhile() throws Exception {
-        leadWith(2, new Listing(true, 200));
+    void aSiteLeavesOnceAMajorityHasDroppedItAndNoCoordinatorThatAnswersListsIt() throws Exception {
+        leadWith(2, Map.of(FIRST, all, SECOND, all, THIRD, all));
         world.started().advance(3);
 
-        leadWith(3, new Listing(false, 300));
+        leadWith(3, Map.of(FIRST, withoutLender2));
+        assertWaits("one-dropped");
+
+        leadWith(4, Map.of(FIRST, withoutLender2, SECOND, withoutLender2, THIRD, all));
+        assertWaits("one-lists");
+
+        leadWith(5, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
         assertThat(opened("removed").versions()).containsOnlyKeys(world.lender1.id);
 
-        leadWith(4, new Listing(true, 210));
-        assertThat(opened("still-listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
-
-        leadWith(5, null);
-        assertThat(opened("forgotten").versions()).containsOnlyKeys(world.lender1.id);
+        leadWith(6, Map.of(FIRST, withoutLender2, THIRD, all));
+        assertThat(opened("still-removed").versions()).containsOnlyKeys(world.lender1.id);
     }
 
     @Test
-    void aSiteThatIsRemovedFromALedgerOfAnOlderReleaseIsNotNeeded() throws Exception {
+    void aSiteThatIsListedAgainIsNeededUnderALeaderThatWasDownMeanwhile() throws Exception {
+        leadWith(2, Map.of(FIRST, all, SECOND, all, THIRD, all));
         world.started().advance(3);
-        assertThat(world.register.withPrefix("federation/listing/")).isEmpty();
+        world.review(SECOND, Map.of(SECOND, withoutLender2, THIRD, withoutLender2));
+        world.review(SECOND, Map.of(SECOND, all, THIRD, all));
 
-        leadWith(2, null);
+        leadWith(3, Map.of(FIRST, withoutLender2, SECOND, all));
 
+        assertWaits("job");
+    }
+
+    @Test
+    void aSiteWithoutAnEntryLeavesOnlyOnceEveryCoordinatorAnswersWithoutIt() throws Exception {
+        world.started().advance(3);
+        assertThat(world.register.withPrefix("federation/membership/")).isEmpty();
+
+        leadWith(2, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+        assertWaits("early");
+
+        leadWith(3, Map.of(FIRST, withoutLender2, SECOND, withoutLender2, THIRD, withoutLender2));
         assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
     }
 
@@ -296,15 +321,17 @@ class MembershipTest {
         world.hub().lead(term);
     }
 
-    /** @param ofLender2 null if the leader has never listed it */
-    private void leadWith(long term, Listing ofLender2) {
-        Map<SiteId, Listing> history = new HashMap<>(
-                Map.of(world.lender1.id, Listing.FROM_THE_START, world.partner.id, Listing.FROM_THE_START));
-        if (ofLender2 != null) {
-            history.put(world.lender2.id, ofLender2);
-        }
-        world.restart(FIRST, history);
+    /** @param lists of the coordinators that answer */
+    private void leadWith(long term, Map<String, List<SiteId>> lists) {
+        world.review(FIRST, lists);
+        world.restart(FIRST, lists.get(FIRST));
         world.hub().lead(term);
+    }
+
+    private void assertWaits(String job) {
+        Future<Federation> opening = world.opening(FIRST, job, LOANS);
+        world.advance(20);
+        assertThat(opening).isNotDone();
     }
 
     private Federation opened(String job) throws Exception {

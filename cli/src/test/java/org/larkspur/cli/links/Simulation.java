@@ -25,14 +25,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Hub;
-import org.larkspur.coordinator.federation.Listing;
+import org.larkspur.coordinator.federation.Membership;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Messages;
@@ -104,15 +103,12 @@ final class Simulation implements AutoCloseable {
         hubs.put(coordinator, new Hub(listed, register, clockOf(coordinator)));
     }
 
-    /** With a list that has the given history. */
-    void restart(String coordinator, Map<SiteId, Listing> history) {
-        kill(coordinator);
-        List<SiteId> listed = history.keySet().stream()
-                .filter(site -> history.get(site).listed())
-                .toList();
-        hubs.put(
-                coordinator,
-                new Hub(listed, history, register, clockOf(coordinator), SiteRates.ASSUMED.linkBytesPerSecond()));
+    /** Commits what a leader makes of these coordinators' answers, if there are three coordinators in all. */
+    void review(String leader, Map<String, List<SiteId>> lists) {
+        new Membership(register)
+                .review(leader, lists, 3)
+                .entries()
+                .forEach((key, value) -> register.put(key, value).join());
     }
 
     void kill(TestSite site) throws IOException {

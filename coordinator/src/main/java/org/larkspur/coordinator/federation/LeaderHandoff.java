@@ -5,10 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -21,20 +19,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What passes from one leader to the next through the register: each site's last announcement, so that no dataset's map
- * omits a site that is down, and for each site its anchor, how long it has been silent, and its latest {@link Listing}.
+ * omits a site that is down, and for each site its anchor and how long it has been silent.
  */
 final class LeaderHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHandoff.class);
-    private static final String PREFIX = "federation/";
+    static final String PREFIX = "federation/";
     private static final String ROLL = PREFIX + "roll";
-    private static final String ANNOUNCEMENT = PREFIX + "announcement/";
-    private static final String LISTING = PREFIX + "listing/";
+    static final String ANNOUNCEMENT = PREFIX + "announcement/";
     private static final String FOUNDED = PREFIX + "founded";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
 
     private final SiteRegister register;
     private final Collection<Member> members;
-    private final Map<SiteId, Listing> history;
     private final Scheduler scheduler;
     private final Map<SiteId, DataVersion> recorded = new HashMap<>();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
@@ -42,31 +38,11 @@ final class LeaderHandoff {
     private volatile Map<SiteId, Anchor> formerAnchors = Map.of();
     private volatile boolean founded;
     private boolean foundingRecorded;
-    /** The changes of this coordinator's list that are later than what the register had at the takeover. */
-    private final Map<SiteId, Listing> laterListings = new HashMap<>();
 
-    private boolean listingsRecorded;
-
-    LeaderHandoff(
-            SiteRegister register, Collection<Member> members, Map<SiteId, Listing> history, Scheduler scheduler) {
+    LeaderHandoff(SiteRegister register, Collection<Member> members, Scheduler scheduler) {
         this.register = register;
         this.members = members;
-        this.history = Map.copyOf(history);
         this.scheduler = scheduler;
-    }
-
-    /** The sites that have announced, and that an earlier leader listed after this coordinator last changed their entry. */
-    Set<SiteId> joinedElsewhere() {
-        Map<String, byte[]> entries = register.withPrefix(PREFIX);
-        Set<SiteId> joined = new HashSet<>();
-        listingsIn(entries).forEach((site, listing) -> {
-            if (listing.listed()
-                    && listing.isAfter(history.getOrDefault(site, Listing.NEVER))
-                    && entries.containsKey(ANNOUNCEMENT + site)) {
-                joined.add(site);
-            }
-        });
-        return joined;
     }
 
     /** @param listened see {@link FailureDetector#inherit} */
@@ -94,14 +70,6 @@ final class LeaderHandoff {
                 }
             }
         }
-        Map<SiteId, Listing> stored = listingsIn(entries);
-        laterListings.clear();
-        history.forEach((site, listing) -> {
-            if (listing.isAfter(stored.getOrDefault(site, Listing.NEVER))) {
-                laterListings.put(site, listing);
-            }
-        });
-        listingsRecorded = false;
         formerAnchors = anchorsOfUnlistedSites(roll);
         foundingRecorded = entries.containsKey(FOUNDED);
         // Older releases left no mark, but their roll lists the sites that they had.
@@ -132,14 +100,8 @@ final class LeaderHandoff {
             LOG.debug("The sites' register was not written, and will be again");
             recorded.clear();
             foundingRecorded = false;
-            listingsRecorded = false;
         }
         List<CompletableFuture<Void>> puts = new ArrayList<>();
-        // Ahead of the announcements, so that no later leader finds a new site's announcement without its listing.
-        if (!listingsRecorded) {
-            listingsRecorded = true;
-            laterListings.forEach((site, listing) -> puts.add(register.put(LISTING + site, listing.encode())));
-        }
         // All that is in `recorded` is durable by now. The mark goes before the roll, which may list a new site.
         founded |= recorded.size() == members.size();
         if (founded && !foundingRecorded) {
@@ -160,16 +122,6 @@ final class LeaderHandoff {
             puts.add(register.put(ROLL, roll().toByteArray()));
         }
         writing = CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new));
-    }
-
-    private static Map<SiteId, Listing> listingsIn(Map<String, byte[]> entries) {
-        Map<SiteId, Listing> listings = new HashMap<>();
-        entries.forEach((key, value) -> {
-            if (key.startsWith(LISTING)) {
-                listings.put(new SiteId(key.substring(LISTING.length())), Listing.decode(value));
-            }
-        });
-        return listings;
     }
 
     private Map<SiteId, Anchor> anchorsOfUnlistedSites(Wire.Roll roll) {

@@ -103,7 +103,8 @@ public final class LeaderTerm {
         return over;
     }
 
-    void end() {
+    /** If this coordinator still has its majority, it begins another term at once. */
+    public void end() {
         over = true;
         inFlight.forEach(write -> write.completeExceptionally(new NotLeading()));
     }

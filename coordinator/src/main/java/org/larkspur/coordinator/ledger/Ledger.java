@@ -67,6 +67,10 @@ public final class Ledger implements Closeable {
         return replica.protocol();
     }
 
+    public SiteLists siteLists() {
+        return replica.siteLists();
+    }
+
     public Optional<Job> job(JobId id) {
         return table().row(id).map(JobTable.Row::job);
     }

@@ -22,7 +22,9 @@ enum PeerCall {
     /** To commit a {@link Command.Restore} or a {@link Command.GiveUp}, if the peer leads. */
     RESTORE,
     /** For those of some jobs that the peer has never heard of. */
-    UNKNOWN;
+    UNKNOWN,
+    /** For the sites that the peer lists. */
+    SITES;
 
     private static final int MAX_BYTES = 16 << 20;
 

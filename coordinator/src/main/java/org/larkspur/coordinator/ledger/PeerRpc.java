@@ -44,6 +44,7 @@ final class PeerRpc implements RaftServerRpc {
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
     private final ResultTransfer results;
+    private final SiteLists siteLists;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
@@ -58,7 +59,9 @@ final class PeerRpc implements RaftServerRpc {
             LedgerMachine machine,
             LedgerFolder folder,
             ResultTransfer results,
+            SiteLists siteLists,
             BooleanSupplier silent) {
+        this.siteLists = siteLists;
         this.results = results;
         this.silent = silent;
         this.server = server;
@@ -132,6 +135,7 @@ final class PeerRpc implements RaftServerRpc {
             case OFFER -> results.answerOffers(request);
             case RESTORE -> results.answerRestore(request);
             case UNKNOWN -> results.answerUnknown(request);
+            case SITES -> siteLists.answer();
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();

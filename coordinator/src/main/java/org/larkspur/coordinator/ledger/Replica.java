@@ -57,6 +57,7 @@ final class Replica implements Closeable {
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerClient> clients = new HashMap<>();
     private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
+    private final SiteLists siteLists = new SiteLists(clients);
     private final ClientId client = ClientId.randomId();
     private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
@@ -103,6 +104,10 @@ final class Replica implements Closeable {
 
     ProtocolVersion protocol() {
         return protocol;
+    }
+
+    SiteLists siteLists() {
+        return siteLists;
     }
 
     Scrubber scrubber() {
@@ -287,7 +292,7 @@ final class Replica implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder.root()))
                 .setParameters(PeerRpcType.parameters(built -> new PeerRpc(
-                        built, clients, peerMarks, recoveryGuard, machine, folder, results, this::isSilent)))
+                        built, clients, peerMarks, recoveryGuard, machine, folder, results, siteLists, this::isSilent)))
                 .setStateMachine(machine)
                 .build();
         own(server);

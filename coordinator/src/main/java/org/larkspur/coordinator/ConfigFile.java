@@ -1,39 +1,28 @@
 package org.larkspur.coordinator;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.id.SiteId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A coordinator's settings, of which only {@code sites} follows the file. That list is all that revokes a site. */
-final class ListedSites {
-    private static final Logger LOG = LoggerFactory.getLogger(ListedSites.class);
+/** A coordinator's settings, of which only {@code sites} follows the file. A site that it lacks is turned away. */
+final class ConfigFile {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigFile.class);
 
     private final Path file;
     private CoordinatorConfig config;
     private String trouble = "";
 
-    ListedSites(Path file) throws IOException {
+    ConfigFile(Path file) throws IOException {
         this.file = file;
         this.config = CoordinatorConfig.read(file);
     }
 
     CoordinatorConfig config() {
         return config;
-    }
-
-    /** No earlier than the list's last change, unless the file was copied with its date. */
-    Instant edited() {
-        try {
-            return Files.getLastModifiedTime(file).toInstant();
-        } catch (IOException _) {
-            return Instant.now();
-        }
     }
 
     /** @return whether the list has changed. A file that is half written, or wrong, changes nothing. */
