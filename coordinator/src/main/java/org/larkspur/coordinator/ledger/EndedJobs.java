@@ -67,8 +67,7 @@ final class EndedJobs {
     }
 
     void expire(long clock) {
-        while (!rows.isEmpty()
-                && clock - oldest().endedOnClock() > retention.age().toMillis()) {
+        while (!rows.isEmpty() && retention.hasExpired(oldest().endedOnClock(), clock)) {
             forgetOldestOf(oldest().job().analyst());
         }
     }

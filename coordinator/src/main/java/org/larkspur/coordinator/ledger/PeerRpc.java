@@ -59,6 +59,7 @@ final class PeerRpc implements RaftServerRpc {
             LedgerMachine machine,
             LedgerFolder folder,
             ResultTransfer results,
+            KeptJobs kept,
             SiteLists siteLists,
             BooleanSupplier silent) {
         this.siteLists = siteLists;
@@ -69,7 +70,7 @@ final class PeerRpc implements RaftServerRpc {
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
-        snapshots = new SnapshotReceiver(server, machine, new Scrubber(machine, clients.values()), folder);
+        snapshots = new SnapshotReceiver(server, machine, new Scrubber(machine, clients.values()), folder, kept);
     }
 
     long votesAsked() {

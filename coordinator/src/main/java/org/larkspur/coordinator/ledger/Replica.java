@@ -44,6 +44,7 @@ final class Replica implements Closeable {
 
     private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
     private static final Duration BETWEEN_COMPARISONS = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_OFFERS = Duration.ofSeconds(2);
     private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
     /** A candidate asks for votes at least once in each election timeout. */
@@ -53,6 +54,7 @@ final class Replica implements Closeable {
 
     private final LedgerConfig config;
     private final LedgerFolder folder;
+    private final KeptJobs kept;
     private final ProgressWatch progress = new ProgressWatch();
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerClient> clients = new HashMap<>();
@@ -73,6 +75,7 @@ final class Replica implements Closeable {
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
         folder = LedgerFolder.in(config.stateDir());
+        kept = new KeptJobs(config);
         PrivateFolder.forOwner(config.stateDir());
         PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());
@@ -91,6 +94,7 @@ final class Replica implements Closeable {
             own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
             comparison = new StateComparison(machine, clients.values(), results, folder);
             own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
+            own(new PeriodicTask("ledger-offer", BETWEEN_OFFERS, () -> kept.offer(machine, results)));
             watchProgress();
         } catch (IOException | RuntimeException e) {
             close();
@@ -292,7 +296,16 @@ final class Replica implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(config, folder.root()))
                 .setParameters(PeerRpcType.parameters(built -> new PeerRpc(
-                        built, clients, peerMarks, recoveryGuard, machine, folder, results, siteLists, this::isSilent)))
+                        built,
+                        clients,
+                        peerMarks,
+                        recoveryGuard,
+                        machine,
+                        folder,
+                        results,
+                        kept,
+                        siteLists,
+                        this::isSilent)))
                 .setStateMachine(machine)
                 .build();
         own(server);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,10 @@ final class ResultTransfer {
     private static final List<Document> DOCUMENTS =
             List.of(Document.REQUEST, Document.PLAN, Document.OUTPUTS, Document.REPORT);
 
+    private interface Pieces {
+        byte[] read(Scrubber.Piece piece, Extent extent) throws IOException;
+    }
+
     private final LedgerMachine machine;
     private final Collection<PeerClient> peers;
     private final Function<LedgerEntry, CompletableFuture<Long>> append;
@@ -59,11 +64,37 @@ final class ResultTransfer {
             List<Job> offers = ended.subList(from, Math.min(from + OFFERS_IN_A_CALL, ended.size()));
             List<Job> given = new ArrayList<>();
             for (Job job : ask(peer, PeerCall.OFFER, offers)) {
-                if (restore(job)) {
+                Optional<JobTable.Row> row = machine.table().row(job.id());
+                if (row.isPresent() && restore(row.get(), job, new Scrubber(machine, peers)::read)) {
                     given.add(job);
                 }
             }
             awaitApplied(peer, given);
+        }
+    }
+
+    /**
+     * Commits those of the {@link KeptJobs} that this ledger now lacks. One that has not ended comes back as failed, unless
+     * some coordinator knows it. One that never started may never have been accepted, so its request id stays free.
+     */
+    void giveBack(List<JobTable.Row> rows, PackFiles packs) throws IOException, InterruptedException {
+        Pieces pieces = (_, extent) -> packs.read(extent);
+        for (JobTable.Row row : rows) {
+            if (row.isWhole() && machine.table().lacks(row.job())) {
+                restore(row, row.job(), pieces);
+            }
+        }
+        for (JobTable.Row row : rows) {
+            Job job = row.job();
+            if (!job.hasEnded()
+                    && machine.table().row(job.id()).isEmpty()
+                    && !unknownTo(peers, List.of(job)).isEmpty()) {
+                Job failed = (job.attempt() == 0 ? job.withoutRequestId() : job)
+                        .ended(Job.Outcome.FAILED, System.currentTimeMillis());
+                if (restore(row.without(Document.OUTPUTS), failed, pieces)) {
+                    commit(new LedgerEntry(0, new Command.GiveUp(failed, failed.endedAt()), Map.of()));
+                }
+            }
         }
     }
 
@@ -74,11 +105,7 @@ final class ResultTransfer {
      */
     void giveUpUnknownTo(Collection<PeerClient> differing, List<Job> unfinished)
             throws IOException, InterruptedException {
-        List<Job> unknown = unfinished;
-        for (PeerClient peer : differing) {
-            unknown = ask(peer, PeerCall.UNKNOWN, unknown);
-        }
-        giveUp(unknown);
+        giveUp(unknownTo(differing, unfinished));
     }
 
     /** Returns once each has a report here: an empty one, unless its own came first. */
@@ -113,6 +140,14 @@ final class ResultTransfer {
         return machine.table().row(job.id()).filter(row -> !row.isWhole()).isPresent();
     }
 
+    private static List<Job> unknownTo(Collection<PeerClient> asked, List<Job> jobs) throws IOException {
+        List<Job> unknown = jobs;
+        for (PeerClient peer : asked) {
+            unknown = ask(peer, PeerCall.UNKNOWN, unknown);
+        }
+        return unknown;
+    }
+
     private static List<Job> ask(PeerClient peer, PeerCall call, List<Job> jobs) throws IOException {
         byte[] reply = peer.call(call, LedgerEntry.JSON.writeValueAsBytes(jobs));
         return List.of(LedgerEntry.JSON.readValue(reply, Job[].class));
@@ -140,15 +175,13 @@ final class ResultTransfer {
     }
 
     /** All its pieces are read first, so that no job is begun that cannot be finished. */
-    private boolean restore(Job job) throws IOException, InterruptedException {
+    private boolean restore(JobTable.Row row, Job job, Pieces pieces) throws IOException, InterruptedException {
         List<LedgerEntry> entries = new ArrayList<>();
         try {
-            JobTable.Row row = machine.table().row(job.id()).orElseThrow(() -> new IOException("it has expired"));
-            Scrubber scrubber = new Scrubber(machine, peers);
             for (Document document : DOCUMENTS) {
                 List<Extent> extents = row.extents(document).toList();
                 for (int i = 0; i < extents.size(); i++) {
-                    byte[] piece = scrubber.read(new Scrubber.Piece(job.id(), document, i), extents.get(i));
+                    byte[] piece = pieces.read(new Scrubber.Piece(job.id(), document, i), extents.get(i));
                     entries.add(new LedgerEntry(0, new Command.Restore(job, document, i), Map.of(document, piece)));
                 }
             }

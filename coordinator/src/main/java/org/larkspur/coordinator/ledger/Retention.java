@@ -16,4 +16,8 @@ public record Retention(Duration age, int jobs, long bytes, int logEntries) {
 
     /** How often a leader moves the ledger's clock, and by how much. */
     static final Duration TICK = Duration.ofMinutes(1);
+
+    boolean hasExpired(long endedOnClock, long clock) {
+        return clock - endedOnClock > age.toMillis();
+    }
 }

@@ -29,10 +29,12 @@ final class SnapshotReceiver {
     private final LedgerMachine machine;
     private final Scrubber scrubber;
     private final LedgerFolder folder;
+    private final KeptJobs kept;
     private Stored last;
     private Map<String, Map<Scrubber.Piece, Extent>> piecesByPack = Map.of();
 
-    SnapshotReceiver(RaftServer server, LedgerMachine machine, Scrubber scrubber, LedgerFolder folder) {
+    SnapshotReceiver(RaftServer server, LedgerMachine machine, Scrubber scrubber, LedgerFolder folder, KeptJobs kept) {
+        this.kept = kept;
         this.server = server;
         this.machine = machine;
         this.scrubber = scrubber;
@@ -119,6 +121,7 @@ final class SnapshotReceiver {
             return reply;
         }
         Snapshots.sync(received);
+        kept.keepAbsentFrom(Snapshots.readImage(received, snapshot), snapshot, machine, log);
         // Ratis discards only a log that ends by the snapshot's index. The entries from there on contradict the
         // snapshot,
         // but earlier ones may have been committed on this disk's word, and must outlast an installation that fails.

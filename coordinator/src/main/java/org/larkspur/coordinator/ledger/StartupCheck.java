@@ -81,6 +81,7 @@ final class StartupCheck {
         StoredLedger stored;
         try {
             if (Files.exists(folder.outvoted())) {
+                new KeptJobs(config).keepAll();
                 throw new DamagedLedger("its jobs differ from those on which the other coordinators agree");
             }
             stored = StoredLedger.read(folder, true);

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
@@ -35,6 +37,8 @@ class CatchUpTest {
         try (Coordinators cluster = start()) {
             Node deposed = cluster.leader();
             deposed.cut(true);
+            JobId unheard = new JobId("unheard");
+            var _ = write(cluster, deposed, new Command.Accept(unheard, new AnalystId("ada"), null, 1));
             for (int i = 0; i < 6 * LOG_ENTRIES; i++) {
                 var _ = write(cluster, deposed, new Command.Put("phantom", new byte[0]));
             }
@@ -44,6 +48,8 @@ class CatchUpTest {
 
             deposed.cut(false);
             awaitServed(deposed, done);
+            assertThat(LedgerFolder.list(deposed.stateDir, "kept-jobs")).isEmpty();
+            assertThat(successor.ledger.job(unheard)).isEmpty();
             deposed.stop();
 
             for (Path segment : Folders.named(deposed.stateDir, "log_")) {

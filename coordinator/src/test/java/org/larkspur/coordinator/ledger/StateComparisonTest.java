@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,12 +22,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
-import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
 class StateComparisonTest {
@@ -181,15 +183,20 @@ class StateComparisonTest {
         }
     }
 
-    @Test
-    @KnownIssue("L1: a ledger that is too far behind to be compared is replaced by a snapshot, even by a wrong one")
-    void aResultThatOnlyALedgerFarBehindStillHasIsKept() throws IOException {
-        Retention shortLog = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 8);
+    /** One of the others is down, so nothing can be committed until the snapshot has been installed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theJobsThatOnlyALedgerFarBehindStillHasAreKept(boolean inItsSnapshot) throws IOException {
+        Retention shortLog = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 16);
         try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, shortLog)) {
             Node sound = cluster.nodes.getFirst();
             List<Node> fed = cluster.others(sound);
+            JobId held = new JobId(cluster.leader().ada().submit("{'script': 'hold'}"));
             String id = cluster.leader().ada().complete(1, 10);
             await().atMost(Coordinators.PATIENCE).until(() -> hasResult(sound, id));
+            if (inItsSnapshot) {
+                assertThat(sound.ledger.replica().machine().takeSnapshot()).isNotNegative();
+            }
             stopWithRows(cluster, fed, (_, _) -> Optional.empty());
             for (Node node : fed) {
                 node.start();
@@ -201,12 +208,47 @@ class StateComparisonTest {
                 cluster.leader().ada().complete(job, 2500);
             }
             await().atMost(Coordinators.PATIENCE).until(isCut::getAsBoolean);
-            String latest = cluster.leader().ada().complete(3, 10);
+            Node leader = cluster.leader();
+            Node down = fed.get(1 - fed.indexOf(leader));
+            down.stop();
 
             sound.start();
-            await().atMost(Coordinators.PATIENCE).until(() -> hasResult(sound, latest));
+            await().atMost(Coordinators.PATIENCE).until(() -> leader.ledger.pieces(new JobId(id), Document.REPORT) > 0);
+            assertThat(leader.ledger.job(held))
+                    .as("the one that is down may have its result")
+                    .isEmpty();
+            down.start();
 
-            assertThat(cluster.nodes).anyMatch(node -> hasResult(node, id));
+            for (Node node : cluster.nodes) {
+                assertFailsAsLost(node, held);
+                node.ada().assertDrawn(id, 1, 10);
+            }
+            await().until(() -> LedgerFolder.list(sound.stateDir, "kept-jobs").isEmpty());
+        }
+    }
+
+    /** The others take it for a repeat of the job that the outvoted ledger lacked. */
+    @Test
+    void aJobThatAnOutvotedLedgerAcceptedInItsLastSecondsFails() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node odd = cluster.nodes.getFirst();
+            JobId earlier = new JobId(cluster.leader().ada().submit("{'script': 'hold', 'request_id': 'r'}"));
+            JobId late = new JobId("late");
+            stopWithRows(cluster, List.of(odd), (_, row) -> {
+                Job job = new Job(late, row.job().analyst(), "r", 1, 1, 2, null, 0);
+                return Optional.of(new JobTable.Row(job, row.documents(), 0));
+            });
+            Files.createFile(LedgerFolder.in(odd.stateDir).outvoted());
+            for (Node node : cluster.nodes) {
+                node.start();
+            }
+
+            for (Node node : cluster.nodes) {
+                assertFailsAsLost(node, late);
+                assertThat(node.ledger.requested(new AnalystId("ada"), "r"))
+                        .map(Job::id)
+                        .contains(earlier);
+            }
         }
     }
 
