@@ -48,6 +48,7 @@ public final class ScriptedEngine implements Engine {
     public final AtomicInteger planned = new AtomicInteger();
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();
+    public final List<AttemptId> closed = new CopyOnWriteArrayList<>();
     public final Map<JobId, JobRequest> requests = new ConcurrentHashMap<>();
     public final CountDownLatch release = new CountDownLatch(1);
     /** Of the sites that scripts need if they have the argument {@code remote}. It changes nothing in how they run. */
@@ -91,7 +92,7 @@ public final class ScriptedEngine implements Engine {
             // So that its pins are in the ledger by the time that it counts as started.
             recovery.recordBeforePinning();
         }
-        recovery.open(new Sites(), attempt, submission, Set::of);
+        recovery.open(new Sites(closed), attempt, submission, Set::of);
         started.add(attempt);
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
@@ -151,10 +152,10 @@ public final class ScriptedEngine implements Engine {
         return submission.args().get(name) instanceof Long value ? Math.clamp(value, 0, 10_000) : 2;
     }
 
-    private record Sites() implements Consortium {
+    private record Sites(List<AttemptId> closed) implements Consortium {
         @Override
         public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) {
-            return new Pinned(attempt);
+            return new Pinned(attempt, closed);
         }
 
         @Override
@@ -162,7 +163,7 @@ public final class ScriptedEngine implements Engine {
             if (!submission.script().equals("persist")) {
                 throw new PinnedVersionLost(new SiteId("lender-01"));
             }
-            return new Pinned(attempt);
+            return new Pinned(attempt, closed);
         }
 
         @Override
@@ -181,7 +182,7 @@ public final class ScriptedEngine implements Engine {
         }
     }
 
-    private record Pinned(AttemptId attempt) implements Federation {
+    private record Pinned(AttemptId attempt, List<AttemptId> closed) implements Federation {
         @Override
         public Catalog catalog() {
             return new Catalog(List.of());
@@ -203,6 +204,8 @@ public final class ScriptedEngine implements Engine {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            closed.add(attempt);
+        }
     }
 }

@@ -1,7 +1,6 @@
 package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.scalar;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -18,12 +18,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.coordinator.driver.Driver;
+import org.larkspur.coordinator.driver.JobResult;
+import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.coordinator.federation.Resumption;
-import org.larkspur.testing.KnownIssue;
+import org.larkspur.coordinator.recovery.RecoveryLog;
 
 /** A new leader carries an attempt on at its pinned versions, although the first lender has published since. */
 @Timeout(120)
@@ -139,17 +144,29 @@ class ResumptionTest {
         assertThatThrownBy(this::resume).isInstanceOf(PinnedVersionLost.class);
     }
 
-    /** The driver closes an attempt when its script ends, which is before its result is stored. */
     @Test
-    @KnownIssue("H27: a run gives up its versions before its result is durable")
-    void aRunWhoseResultWasNeverStoredCanStillBeResumedAtItsVersion() {
-        first.close();
+    void aRunWhoseResultWasNeverStoredCanStillBeResumedAtItsVersion() throws Exception {
+        AttemptId attempt = Questions.attempt("ended");
+        RecoveryLog log = new RecoveryLog();
+        JobResult unstored = run(Simulation.FIRST, attempt, log);
+        byte[] pins = log.takePiece(false).orElseThrow();
+        world.lender1.publish(LOANS, 2);
         world.advance(5);
         world.lender1.versionsAfterUpkeep();
         world.kill(Simulation.FIRST);
-        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+        world.hub(Simulation.SECOND).lead(2, List.of(attempt));
 
-        assertThatCode(this::resume).doesNotThrowAnyException();
+        JobResult again = run(
+                Simulation.SECOND, attempt, RecoveryLog.resuming(1, _ -> pins).orElseThrow());
+
+        assertThat(again.outputs().getFirst().value().values())
+                .containsExactly(unstored.outputs().getFirst().value().values());
+    }
+
+    private JobResult run(String leader, AttemptId attempt, RecoveryLog log) throws Exception {
+        Submission total = new Submission(new AnalystId("ada"), "write(sum(read('loans')), 'total')", new TreeMap<>());
+        Driver driver = new Driver(world.hub(leader));
+        return world.finish(world.begin(() -> driver.run(attempt, total, RunOptions.DEFAULT, log)));
     }
 
     private Federation resume() throws Exception {

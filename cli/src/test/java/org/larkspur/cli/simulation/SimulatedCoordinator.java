@@ -90,7 +90,7 @@ final class SimulatedCoordinator {
     void run(AttemptId attempt, Workload workload, RunOptions options, RecoveryLog log, Outcome outcome) {
         running++;
         attempts.put(attempt, timeline.spawn(attempt.toString(), () -> {
-            try {
+            try (log) {
                 JobResult result = driver.run(attempt, workload.submission(), options, log);
                 outcome.completed(result.outputs().getFirst().value());
             } catch (InterruptedException _) {

@@ -61,13 +61,12 @@ public final class Driver implements Engine {
         Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), consortium.catalog());
-        try (Federation federation = recovery.open(consortium, attempt, submission, datasets)) {
-            Conditions conditions = recovery.conditions(consortium);
-            Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
-            rehearsed.take(submission).ifPresent(planner::learnFrom);
-            ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
-            return checked(planner, forcing, log, options.tolerance());
-        }
+        Federation federation = recovery.open(consortium, attempt, submission, datasets);
+        Conditions conditions = recovery.conditions(consortium);
+        Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+        rehearsed.take(submission).ifPresent(planner::learnFrom);
+        ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
+        return checked(planner, forcing, log, options.tolerance());
     }
 
     @Override

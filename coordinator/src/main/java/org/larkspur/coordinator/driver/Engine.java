@@ -16,7 +16,8 @@ public interface Engine {
     /**
      * Runs one attempt on the calling thread, which may be interrupted to abandon it.
      *
-     * @param recovery has what earlier leaders stored of the attempt, and is told all that the next one will need
+     * @param recovery has what earlier leaders stored of the attempt, and is told all that the next one will need.
+     *     The attempt stays open at the sites until the caller closes it
      */
     JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException;

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One attempt's record for the next leader: what earlier leaders stored, and what this one has yet to store. The
  * attempt's thread adds to it, and another thread takes it away a piece at a time, so no iteration waits for a disk.
  */
-public final class RecoveryLog {
+public final class RecoveryLog implements AutoCloseable {
     /** A piece is no larger than this and its state, and so fits in one entry of the ledger. */
     private static final int MOST_UNSTORED_BYTES = 2 << 20;
     /** Holds 20,000 iterations on 400 columns. */
@@ -100,7 +100,7 @@ public final class RecoveryLog {
         }
     }
 
-    /** Pins the sites' current versions, or else those that the attempt has. */
+    /** Pins the sites' current versions, or else those that the attempt has, until this log is closed. */
     public Federation open(
             Consortium consortium, AttemptId attempt, Submission submission, Supplier<Set<DatasetName>> datasets)
             throws InterruptedException {
@@ -109,15 +109,10 @@ public final class RecoveryLog {
         Federation opened = inherited.isPresent()
                 ? consortium.resume(attempt, submission, resumption(inherited.get(), read))
                 : consortium.open(attempt, submission, read);
-        try {
-            if (notePinned(opened, read)) {
-                store.awaitNextPiece();
-            }
-            computesUnlessReplaying();
-        } catch (InterruptedException | RuntimeException e) {
-            opened.close();
-            throw e;
+        if (notePinned(opened, read)) {
+            store.awaitNextPiece();
         }
+        computesUnlessReplaying();
         return new WatchedFederation(opened, this);
     }
 
@@ -129,6 +124,14 @@ public final class RecoveryLog {
         opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
         federation = opened;
         return wasUnpinned;
+    }
+
+    /** Lets the sites drop the attempt's versions, after which no leader may be able to carry it on. */
+    @Override
+    public void close() {
+        if (federation != null) {
+            federation.close();
+        }
     }
 
     /** Without one, nothing waits for a piece to be stored. */

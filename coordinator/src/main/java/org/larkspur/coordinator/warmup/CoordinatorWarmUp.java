@@ -49,14 +49,14 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     }
 
     static JobResult job(Driver driver, int round) throws IOException, InterruptedException {
-        try (InputStream script = CoordinatorWarmUp.class.getResourceAsStream("warm-up.dml")) {
+        try (InputStream script = CoordinatorWarmUp.class.getResourceAsStream("warm-up.dml");
+                RecoveryLog log = new RecoveryLog()) {
             Submission submission = new Submission(
                     new AnalystId("nobody"),
                     new String(script.readAllBytes(), StandardCharsets.UTF_8),
                     new TreeMap<>(Map.of("round", (long) round)));
             driver.explain(submission, RunOptions.DEFAULT);
-            return driver.run(
-                    new AttemptId(new JobId("warm-up"), 1), submission, RunOptions.DEFAULT, new RecoveryLog());
+            return driver.run(new AttemptId(new JobId("warm-up"), 1), submission, RunOptions.DEFAULT, log);
         }
     }
 

@@ -147,10 +147,12 @@ class ReplayTest {
     }
 
     private Matrix run(String script, RecoveryLog log) throws InterruptedException {
-        return new Driver(consortium)
-                .run(new AttemptId(new JobId("job"), 1), scripts.submission(script), STEPPED, log)
-                .outputs()
-                .getFirst()
-                .value();
+        try (log) {
+            return new Driver(consortium)
+                    .run(new AttemptId(new JobId("job"), 1), scripts.submission(script), STEPPED, log)
+                    .outputs()
+                    .getFirst()
+                    .value();
+        }
     }
 }

@@ -199,6 +199,7 @@ class RetryLimitsTest {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         assertThatThrownBy(() -> new Driver(consortium).run(attempt, scripts.submission(CARRIED), Scripts.STEPPED, log))
                 .isInstanceOf(LeaderLost.class);
+        log.close();
     }
 
     private static RecoveryLog resumed(List<byte[]> pieces) {

@@ -37,11 +37,13 @@ record Scripts(MemoryConsortium consortium, String opening) {
 
     Matrix run(String script, RunOptions options) throws InterruptedException {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
-        return new Driver(consortium)
-                .run(attempt, submission(script), options, new RecoveryLog())
-                .outputs()
-                .getFirst()
-                .value();
+        try (RecoveryLog log = new RecoveryLog()) {
+            return new Driver(consortium)
+                    .run(attempt, submission(script), options, log)
+                    .outputs()
+                    .getFirst()
+                    .value();
+        }
     }
 
     Matrix pooled(String script) {

@@ -106,6 +106,21 @@ class FailoverTest {
     }
 
     @Test
+    void anAttemptIsClosedAtTheSitesOnlyByTheLeaderThatStoresItsResult() {
+        String id = first.ada().submit("{'script': 'persist'}");
+        await().until(() -> first.ledger.pieces(new JobId(id), Document.RECOVERY) > 0);
+
+        first.cut(true);
+        cluster.engine.release.countDown();
+        Node next = cluster.leaderAmong(cluster.others(first));
+
+        assertThat(next.ada().awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
+        await().until(() -> !first.leads() && !cluster.engine.closed.isEmpty());
+        assertThat(cluster.engine.started).hasSize(2);
+        assertThat(cluster.engine.closed).hasSize(1);
+    }
+
+    @Test
     void aCoordinatorOfAnotherVersionIsTurnedAwayAndNamedInTheHealth() throws IOException {
         String peer = cluster.others(first).getFirst().name;
         cluster.others(first).getFirst().stop();
