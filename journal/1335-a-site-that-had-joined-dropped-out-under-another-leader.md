@@ -1,5 +1,7 @@
 # A site that had joined dropped out under another leader
 
+*Superseded by [1430](1430-membership-is-an-entry-in-the-ledger.md): no date decides who is a member.*
+
 Found by a tester of the operator's tools.
 
 **How it showed.** Two of three coordinators listed a new site, and a job read it. The third came to lead, and the same job completed without the site.
