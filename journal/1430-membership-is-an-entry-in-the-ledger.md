@@ -17,7 +17,7 @@ a leader decided alone, from its own file, that a site's rows were not needed.
 | A majority had listed it, and now lack it | A site that only one ever listed can never leave |
 | **No coordinator that answers lists it, and either all answer, or a majority that had listed it** | Chosen |
 
-**Design.** A site's entry names the coordinators that have listed it since it last joined. An empty entry is its removal (`Membership`). Twice a second the leader asks its peers what they
+**Design.** A site's entry names the coordinators that have listed it since it last joined. An empty entry is its removal (`SiteMembership`). Twice a second the leader asks its peers what they
 list *now*. Only who once listed a site is stored, and never who lacks it, so no opinion outlives its file. A new leader commits its own list before it serves, and asks no peer first, since a
 silent one takes 5 s to fail. After a removal the leader ends its term and begins the next at once, so the hub's members still change only between terms.
 The history in `mark_dir/sites.json`, the dates and the clocks are gone.

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.coordinator.federation.Membership;
+import org.larkspur.coordinator.federation.SiteMembership;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
@@ -17,7 +17,7 @@ import org.larkspur.protocol.PeriodicTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While this coordinator leads, it commits what the coordinators' lists of sites change in the {@link Membership}. */
+/** While this coordinator leads, it commits what the coordinators' lists of sites change in the {@link SiteMembership}. */
 final class MembershipReview implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipReview.class);
     private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
@@ -56,7 +56,7 @@ final class MembershipReview implements AutoCloseable {
         if (term == null) {
             return;
         }
-        Membership.Change change = review(lists.askPeers());
+        SiteMembership.Change change = review(lists.askPeers());
         try {
             commit(term, change);
             if (!change.leaving().isEmpty()) {
@@ -67,14 +67,14 @@ final class MembershipReview implements AutoCloseable {
         }
     }
 
-    private Membership.Change review(Map<String, List<SiteId>> ofPeers) {
+    private SiteMembership.Change review(Map<String, List<SiteId>> ofPeers) {
         Map<String, List<SiteId>> answers = new HashMap<>(ofPeers);
         answers.put(config.name(), config.siteIds());
-        return new Membership(register)
+        return new SiteMembership(register)
                 .review(config.name(), answers, config.coordinators().size());
     }
 
-    private static void commit(LeaderTerm term, Membership.Change change) {
+    private static void commit(LeaderTerm term, SiteMembership.Change change) {
         try {
             CompletableFuture.allOf(change.entries().entrySet().stream()
                             .map(entry -> term.submit(new Command.Put(entry.getKey(), entry.getValue())))

@@ -31,7 +31,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Hub;
-import org.larkspur.coordinator.federation.Membership;
+import org.larkspur.coordinator.federation.SiteMembership;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Messages;
@@ -105,7 +105,7 @@ final class Simulation implements AutoCloseable {
 
     /** Commits what a leader makes of these coordinators' answers, if there are three coordinators in all. */
     void review(String leader, Map<String, List<SiteId>> lists) {
-        new Membership(register)
+        new SiteMembership(register)
                 .review(leader, lists, 3)
                 .entries()
                 .forEach((key, value) -> register.put(key, value).join());

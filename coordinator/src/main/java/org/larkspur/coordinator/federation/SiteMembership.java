@@ -17,7 +17,7 @@ import org.larkspur.algebra.id.SiteId;
  * <p>A site joins when a leader lists it. It leaves when no coordinator that answers lists it, and either all of them
  * answer, or a majority answers that had listed it. So a list that never had the name cannot outweigh one that has it.
  */
-public final class Membership {
+public final class SiteMembership {
     private static final String ENTRY = LeaderHandoff.PREFIX + "membership/";
 
     /**
@@ -30,7 +30,7 @@ public final class Membership {
     private final Map<SiteId, Set<String>> listedBy = new HashMap<>();
 
     /** Reads the register once. */
-    public Membership(SiteRegister register) {
+    public SiteMembership(SiteRegister register) {
         announced = bySite(register, LeaderHandoff.ANNOUNCEMENT).keySet();
         announced.forEach(site -> listedBy.put(site, Set.of()));
         bySite(register, ENTRY).forEach((site, entry) -> {
