@@ -65,8 +65,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
                     case RowOp.Binary(BinaryOp function) ->
                         function == BinaryOp.POWER
                                 && !(node.input(1).op() instanceof RowOp.Constant(Matrix exponents)
-                                        && Arrays.stream(exponents.values())
-                                                .allMatch(power -> power == 2 || power == -1));
+                                        && Arrays.stream(exponents.values()).allMatch(power -> power == 2));
                     case RowOp.Fold _ ->
                         node.input(0).cols() > 1 && !node.input(0).op().isLogical();
                     case RowOp.Product(Matrix factor) ->
@@ -117,7 +116,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
 
     private double power(double base, double exponent) {
         double result = BinaryOp.POWER.apply(base, exponent);
-        boolean exact = exponent == 2 || exponent == -1 || exponent == 1 || (isWhole(result) && isWhole(base));
+        boolean exact = exponent == 2 || exponent == 1 || (isWhole(result) && isWhole(base));
         return exact ? result : moved(result, key(key(0, base), exponent));
     }
 

@@ -118,7 +118,7 @@ public final class CellRanges {
 
     private static boolean powerRounds(Range base, Range exponent, double result) {
         double power = exponent.isOpen() ? Double.NaN : exponent.low();
-        if (power == 2 || power == 1 || power == 0 || power == -1) {
+        if (power == 2 || power == 1 || power == 0) {
             return false;
         }
         boolean whole = result == Math.rint(result) && Math.abs(result) < 0x1p53 && base.low() == Math.rint(base.low());
