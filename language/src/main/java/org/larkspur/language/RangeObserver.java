@@ -3,7 +3,6 @@ package org.larkspur.language;
 import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /** Stands at the edges of a run that carries a range beside every central value: towards the sites, and the outputs. */
@@ -31,9 +30,6 @@ public interface RangeObserver {
 
     /** Hears next of such a value if a zero in it may have the other sign in another engine. A proof ends by itself at one. */
     default void broadcastsLooseZero(Matrix value) {}
-
-    /** Hears of each product in a recipe that the script wrote as a sum of each row. */
-    default void sumsRowsBy(RowOp product) {}
 
     RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place);
 

@@ -10,19 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.CellNames;
@@ -32,8 +27,6 @@ import org.larkspur.kernels.ranges.RangedMatrix;
 /** The ranges of the values in one run's recipes. They go by the very arrays, since a literal may have the same bits. */
 final class BroadcastRanges {
     private static final int MOST_SINGLE_CELLS = 1 << 14;
-
-    private static final int MOST_ROW_SUMS = 256;
 
     private static final Step EXACT = new Step(List.of(), Step.EXACT);
     private static final SingleCell EXACT_CELL = new SingleCell(List.of(), CellNames.NONE);
@@ -45,7 +38,6 @@ final class BroadcastRanges {
     private final Map<Double, SingleCell> singleCells = new HashMap<>();
 
     private final Set<double[]> withLooseZeros = Collections.newSetFromMap(new WeakHashMap<>());
-    private final Set<RowOp> rowSums = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private long unnamed;
     private boolean forgot;
@@ -100,14 +92,6 @@ final class BroadcastRanges {
         withLooseZeros.add(value.values());
     }
 
-    /** The script wrote this very product as a sum of each row. */
-    void addRowSums(RowOp product) {
-        if (rowSums.size() == MOST_ROW_SUMS) {
-            rowSums.clear();
-        }
-        rowSums.add(product);
-    }
-
     /** Whether some check has ranges that were found by a cell's value, and so may be another cell's. */
     boolean hasGuessed() {
         return guessed;
@@ -145,19 +129,12 @@ final class BroadcastRanges {
         Map<Key, Integer> distinct = new HashMap<>();
         Map<RowExpr, Integer> positions = new IdentityHashMap<>();
         Set<RowExpr> divisors = withLooseZeros.isEmpty() ? Set.of() : LooseZeros.reachingADivisor(nodes);
-        Set<RowExpr> asWritten = rowSums.isEmpty()
-                ? Set.of()
-                : comparedAsWritten(nodes, aggregate.cohort().filters());
         for (RowExpr node : nodes) {
             Step sent = endsOf(node);
             if (node.op() instanceof RowOp.Constant(Matrix row)
                     && withLooseZeros.contains(row.values())
                     && divisors.contains(node)) {
                 sent = withZerosOfEitherSign(row, sent);
-            } else if (node.op() instanceof RowOp.Product(Matrix factor)
-                    && rowSums.contains(node.op())
-                    && asWritten.contains(node)) {
-                sent = renamed(factor, sent);
             }
             Step step = new Step(
                     node.inputs().stream().map(positions::get).toList(), sent.ends(), sent.names(), extremes.of(node));
@@ -174,49 +151,14 @@ final class BroadcastRanges {
                 allowance));
     }
 
-    /** Only a filter, a jump or a pole tells two spellings apart, since {@code max(abs(a - b))} is how a script checks one by the other. */
-    private Set<RowExpr> comparedAsWritten(List<RowExpr> nodes, List<RowExpr> filters) {
-        return RowExpr.inputsFirst(
-                        Stream.concat(filters.stream(), nodes.stream().flatMap(BroadcastRanges::decidingIn))
-                                .toList())
-                .stream()
-                .filter(node -> !rowSums.contains(node.op()))
-                .collect(Collectors.toSet());
-    }
-
-    private static Stream<RowExpr> decidingIn(RowExpr node) {
-        return switch (node.op()) {
-            case RowOp.Choose _ -> Stream.of(node.input(0));
-            case RowOp.Unary(UnaryOp function) when function.jumps() -> Stream.of(node);
-            case RowOp.Binary(BinaryOp function) when function.jumps() -> Stream.of(node);
-            case RowOp.Binary(BinaryOp function) when function == BinaryOp.DIVIDE -> Stream.of(node.input(1));
-            case RowOp.Binary(BinaryOp function)
-            when function == BinaryOp.POWER && !RangeCheck.isSquare(node) -> Stream.of(node);
-            case RowOp.Fold(RowFold function)
-            when function == RowFold.INDEX_OF_MIN || function == RowFold.INDEX_OF_MAX -> Stream.of(node);
-            default -> Stream.of(node).filter(other -> other.op().isLogical());
-        };
-    }
-
     /** A site takes a range of 0 and -0 for a point, so each zero reaches a little way to both sides. */
     private static Step withZerosOfEitherSign(Matrix value, Step sent) {
-        Matrix ends = endsOrPoints(value, sent);
+        double[] cells = value.values();
+        Matrix ends = sent.isRanged() ? sent.ends() : Cellwise.tabulate(2, cells.length, (_, cell) -> cells[cell]);
         Cellwise.Cell end = (row, cell) -> row < 2 && ends.get(0, cell) == 0 && ends.get(1, cell) == 0
                 ? (row == 0 ? -Double.MIN_NORMAL : Double.MIN_NORMAL)
                 : ends.get(row, cell);
         return new Step(List.of(), Cellwise.tabulate(ends.rows(), ends.cols(), end), sent.names(), Step.EXACT);
-    }
-
-    /** With the same ranges and other names, so that a site does not take two spellings of a product for one value. */
-    private static Step renamed(Matrix factor, Step sent) {
-        double[] names = new double[factor.values().length];
-        Arrays.setAll(names, cell -> CellNames.of(factor.lineage().a(), cell));
-        return ranged(endsOrPoints(factor, sent), names);
-    }
-
-    private static Matrix endsOrPoints(Matrix value, Step sent) {
-        double[] cells = value.values();
-        return sent.isRanged() ? sent.ends() : Cellwise.tabulate(2, cells.length, (_, cell) -> cells[cell]);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -14,7 +14,6 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -102,11 +101,6 @@ public final class ClaimedRanges implements RangeObserver {
         hasLookalikes |= !own.equals(names.computeIfAbsent(value.value().lineage(), _ -> own))
                 || (!value.isExact() && Arrays.stream(value.value().values()).allMatch(cell -> cell == 1));
         broadcasts.add(value, samples);
-    }
-
-    @Override
-    public void sumsRowsBy(RowOp product) {
-        broadcasts.addRowSums(product);
     }
 
     @Override

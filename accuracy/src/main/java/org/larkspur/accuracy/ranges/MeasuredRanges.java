@@ -14,7 +14,6 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -122,11 +121,6 @@ public final class MeasuredRanges implements RangeObserver {
     }
 
     @Override
-    public void sumsRowsBy(RowOp product) {
-        broadcasts.addRowSums(product);
-    }
-
-    @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         AggregateHistory.Entry entry = history.entryOf(aggregate);
         Turns turns = place.inLoop()
@@ -202,11 +196,11 @@ public final class MeasuredRanges implements RangeObserver {
             return Optional.empty();
         }
         Matrix allowance = WholeSums.allowance(entry.answer(), entry);
-        // The errors of broadcast values have been measured.
-        Optional<RangeCheck> check = new BroadcastRanges().checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
+        Optional<RangeCheck> check = WholeSums.checkOf(aggregate, allowance);
         check.ifPresent(found -> wholeSums.put(aggregate.lineage(), new WantedCheck(found, place.line())));
-        return check.filter(_ -> assumptions.isRounded().test(aggregate.lineage()))
-                .map(RangeCheck::allowance);
+        return check.filter(
+                        found -> assumptions.isRounded().test(found.fragment().lineage()))
+                .map(_ -> allowance);
     }
 
     private boolean mayTrust(RangeCheck check, Place place, Hazard mildestChecked) {

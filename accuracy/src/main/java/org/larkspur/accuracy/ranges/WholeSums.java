@@ -1,6 +1,7 @@
 package org.larkspur.accuracy.ranges;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -48,13 +49,35 @@ final class WholeSums {
                 .orElse(0);
     }
 
-    /** A count is never in doubt. Nor is a large table, whose check would take too long. */
+    /** A count is never in doubt. */
     static boolean areInDoubt(Fragment aggregate, AggregateHistory.Entry entry) {
-        Matrix answer = entry.answer();
         return !(aggregate instanceof Fragment.Extremes)
-                && (answer.rows() == 1 || answer.cols() == 1 || answer.values().length <= MOST_CELLS_OF_A_TABLE)
-                && Arrays.stream(allowance(answer, entry).values()).anyMatch(cell -> cell == 0)
+                && Arrays.stream(allowance(entry.answer(), entry).values()).anyMatch(cell -> cell == 0)
                 && !aggregate.operands().stream().allMatch(operand -> isWhole(operand, DEPTH));
+    }
+
+    /**
+     * The check by which the sites confirm that the cells with no allowance are exact. That of a large table would take a slow
+     * step for each cell and row, so they confirm instead that the columns which meet in those cells have few bits.
+     */
+    static Optional<RangeCheck> checkOf(Fragment aggregate, Matrix allowance) {
+        // The errors of broadcast values have been measured.
+        BroadcastRanges exact = new BroadcastRanges();
+        int rows = allowance.rows();
+        int cols = allowance.cols();
+        if (rows == 1 || cols == 1 || allowance.values().length <= MOST_CELLS_OF_A_TABLE) {
+            return exact.checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
+        }
+        double[] ofColumns = new double[rows + cols];
+        Arrays.fill(ofColumns, RangeCheck.ANY_FINITE_WIDTH);
+        for (int cell = 0; cell < rows * cols; cell++) {
+            if (allowance.values()[cell] == 0) {
+                ofColumns[cell / cols] = 0;
+                ofColumns[rows + cell % cols] = 0;
+            }
+        }
+        Fragment sums = new Fragment.Sums(aggregate.cohort(), RowExpr.concat(aggregate.operands()));
+        return exact.checkOf(sums, RangeCheck.Scope.FULL, Matrix.row(ofColumns));
     }
 
     private static boolean isWhole(RowExpr value, int depth) {

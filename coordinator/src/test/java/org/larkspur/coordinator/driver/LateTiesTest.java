@@ -117,12 +117,30 @@ class LateTiesTest {
                 "G = t(cbind(tiny, 2 * tiny)) %*% cbind(tiny > 0, tiny > 1); B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)");
     }
 
-    @Test
-    void aWholeTableOfHundredsOfCellsThatIsMagnifiedIsRefused() {
+    @ParameterizedTest
+    @ValueSource(ints = {299, 2099})
+    void aLargeWholeTableThatIsMagnifiedIsRefused(int zeros) {
         assertRefused("""
-                G = t(cbind(tiny, matrix(0, nrow(X), 299))) %*% cbind(tiny > 0, tiny > 1)
+                G = t(cbind(tiny, matrix(0, nrow(X), %d))) %%*%% cbind(tiny > 0, tiny > 1)
                 B = 2 + 1e7 * (G[1, 1] - nrow(X) / 2)
-                """);
+                """.formatted(zeros));
+    }
+
+    @Test
+    void aLargeTableOfTenthsIsNotTakenForExact() {
+        consortium.atLenders("T", table(70, (_, col) -> col == 5 ? 0.25 : col == 6 ? 0.2 : 1));
+
+        assertRefused("T = read('T'); G = t(T) %*% T; B = 1 + (G[7, 1] >= nrow(T) / 5)");
+    }
+
+    @Test
+    void aTieWithACountInALargeTableIsConfirmedByItsColumns() throws InterruptedException {
+        consortium.atLenders("F", table(70, (row, col) -> col == 0 ? random.nextGaussian() : (row + col) % 2));
+
+        scripts.assertRight("F = read('F'); G = t(F) %*% F; B = sum(G >= nrow(F) / 2) + 1e7 * (G[2, 2] - 600)");
+
+        assertThat(consortium.received.get(MemoryConsortium.lender(3)).getLast().resultRows())
+                .isEqualTo(1);
     }
 
     @Test

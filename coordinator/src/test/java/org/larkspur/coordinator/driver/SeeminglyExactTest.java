@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
-import org.larkspur.testing.KnownIssue;
 
 /** Values that come out round here, or equal, though another engine rounds on its way to them. */
 class SeeminglyExactTest {
@@ -101,12 +100,39 @@ class SeeminglyExactTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sum(a == max(b))", "(max(abs(a - b)) == 0)"})
-    @KnownIssue("R7: two spellings of one sum tie exactly if an aggregate lies between them and their comparison")
-    void twoSpellingsNeedNotTieAcrossAnAggregate(String test) {
+    @ValueSource(
+            strings = {
+                "(max(abs(a - b)) == 0)",
+                "(sum((a - b) ^ 2) > 0)",
+                "1e12 * sum(abs(a - b))",
+                "1e12 * sd(a - b)",
+                "mean(log(abs(a - b) + 1e-12))",
+                "mean(log(max(abs(a - b), 1e-17)))",
+                "sum(X[, 1] * (1 - min(abs(a - b) * 1e20, 1)))",
+                "mean(exp(-1e16 * abs(rowMeans(X * t(w)) - b / 3)))",
+                "0; u = 0; for (i in 1:300) u = u + sum(rowSums(X * t(w + i))); if (u != 0) B = sum(a >= b)"
+            })
+    void norBehindAnAggregateACurveAClampOrManyOtherSums(String test) {
         scripts.assertFails(
                 "w = matrix('0.1 0.2 0.3', 3, 1); a = rowSums(X * t(w)); b = X %*% w; B = 1 + " + test,
                 ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** NumPy's vectorized power is a last place from the quotient for many a base. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "v = 7e8 + round(X); B = sum((v + 0.001) ^ (-1) - v ^ (-1))",
+                "v = 3 + abs(X); B = 1 + sum(v ^ (-1) == 1 / v)",
+                "B = 1 + (49 ^ (-1) == 1 / 49)"
+            })
+    void aPowerOfMinusOneIsRoundedLikeAnyOther(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void aPowerOfMinusOneThatIsExactOrDoesNotMatterIsReturned() throws InterruptedException {
+        scripts.assertRight("B = mean((1 + exp(-X)) ^ (-1)) + (4 ^ (-1) == 0.25) + sum((1 + (X > 0)) ^ (-1) == 0.5)");
     }
 
     private static Scripts onAConstant(double value) {

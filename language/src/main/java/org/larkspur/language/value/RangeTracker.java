@@ -14,7 +14,6 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ranges.LooseZeros;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -140,11 +139,6 @@ public final class RangeTracker {
     /** The recipe's aggregates are then not taken for the same values as those of another spelling. */
     public void spell(Lazy<RowExpr> recipe, Spelling spelling) {
         recipe.track.spellings |= 1 << spelling.ordinal();
-    }
-
-    /** Hears of a product that the script wrote as {@link Spelling#ROW_SUMS}. */
-    public void sumsRowsBy(RowOp product) {
-        observer.sumsRowsBy(product);
     }
 
     Track newTrack() {

@@ -43,7 +43,8 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
         List<Lazy<?>> inputs = new ArrayList<>(operands);
         inputs.addAll(filters);
         Lazy<Optional<Fragment>> fragment = graph.describe(
-                () -> recipe.apply(new Cohort(base.dataset(), knownFilters())), inputs.toArray(Lazy<?>[]::new));
+                () -> recipe.apply(new Cohort(base.dataset(), knownFilters())).map(graph.rowSums()::withSpellingsApart),
+                inputs.toArray(Lazy<?>[]::new));
         return graph.aggregate(rows, cols, fragment);
     }
 
