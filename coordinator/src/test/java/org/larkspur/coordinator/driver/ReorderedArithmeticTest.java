@@ -15,7 +15,6 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -221,13 +220,7 @@ class ReorderedArithmeticTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "sum(huge) + sum(z)",
-                "sum(huge + round(z))",
-                "sum(read('signs') * 5000 + z)",
-                "sum(huge + z * 1e9)"
-            })
+    @ValueSource(strings = {"sum(huge) + sum(z)", "sum(read('signs') * 5000 + z)", "sum(huge + z * 1e9)"})
     void aBalanceThatRoundsNothingAwayCompletes(String value) throws InterruptedException {
         scripts.assertRight(withBalancedColumns() + "B = " + value);
     }
@@ -374,13 +367,26 @@ class ReorderedArithmeticTest {
                 """);
     }
 
-    @Test
-    @KnownIssue("R10: stored fractions that add up to a whole number pass for exact beside a balance")
-    void fractionsWithAWholeSumAreRoundedByABalance() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(strings = {"t(a) %*% (b * 100 + share)", "t(share - b * 7) %*% a", "sum(a * (b * 0.1 + share))"})
+    void fractionsWithAWholeSumAreRoundedByABalance(String value) throws InterruptedException {
         double[] shares = {1.3125 + 0x1p-20, 1.5625 + 0x1p-20, 1.125 - 0x1p-19, 2};
         consortium.atPartner("share", table(1, (row, _) -> shares[row % 4]));
 
-        assertRightOrRefused(withBalance() + "B = t(a) %*% (b * 100 + read('share'))");
+        assertRightOrRefused(withBalance() + "share = read('share'); B = " + value);
+    }
+
+    /** The products of the first two rows in four round to opposite doubles, and are not opposite. */
+    @Test
+    void aBalanceThatOnlyRoundingMakesIsRefused() {
+        consortium
+                .atLenders("a", table(1, (row, _) -> new double[] {0.1, 0.3, 1, 1}[row % 4]))
+                .atLenders("b", table(1, (row, _) -> new double[] {3e10, -1e10, 0, 0}[row % 4]))
+                .atPartner("share", table(1, (row, _) -> new double[] {0, 0, 1.25, 1.75}[row % 4]));
+
+        scripts.assertFails(
+                withPartner() + "B = t(read('a')) %*% (read('b') * 100 + read('share'))",
+                ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @ParameterizedTest

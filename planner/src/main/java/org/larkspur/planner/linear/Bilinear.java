@@ -36,6 +36,9 @@ public final class Bilinear {
     /** Whole numbers below this add up exactly, in any order. */
     private static final double LARGEST_EXACT = 0x1p53;
 
+    /** Terms that are up to so many times a result round away less than 1e-9 of it. */
+    private static final double HARMLESS_BALANCE = 0x1p20;
+
     /** A site multiplies its X'X with at most this many columns, and a table with no more on one side is small. */
     private static final int NARROW = 16;
 
@@ -373,9 +376,13 @@ public final class Bilinear {
         return cells;
     }
 
-    /** Every large double is whole, so that says nothing of what is left of large terms. */
+    /**
+     * Every large double is whole, and so is many a sum of stored fractions. So that says nothing of what is left of large
+     * terms, or of what they have rounded away.
+     */
     private static boolean passesForExact(double cell, double balanced) {
-        return cell == 0 || (cell == Math.rint(cell) && balanced < LARGEST_EXACT);
+        return cell == 0
+                || (cell == Math.rint(cell) && balanced < Math.min(LARGEST_EXACT, HARMLESS_BALANCE * Math.abs(cell)));
     }
 
     /** A line of each side of a block. */
