@@ -1,11 +1,22 @@
 """Scripts whose result rounding decides, by a jump, a pole, an edge or a clamp."""
 
+from collections.abc import Iterator
+
+import numpy as np
 import pytest
 
+from ...differential import books
+from ...differential.arithmetic import Double
 from ...differential.campaign import Engine
+from ...differential.interpreter import Interpreter
+from ...differential.syntax import parse
+from ...differential.verdict import distance
+from ...harness.cluster import Cluster
+from ...harness.error import TOLERANCE
 from .test_differential import campaign
 
 SCRIPTS = 300
+ORDERS = 64
 
 
 def test_no_tie_gets_a_wrong_answer_and_controls_are_returned(seed):
@@ -36,3 +47,73 @@ OPENING = 'labels = read("labels_1"); w = labels[, 5]; gap = mean(w * 7) / mean(
 def test_one_particular_rounding_is_refused(session, script):
     verdict = session.verdict(f'{OPENING}{script}\nwrite(as.matrix(out), "out1")')
     assert verdict.detail.startswith("NUMERICALLY_UNSTABLE"), verdict.detail
+
+
+def numpy_answers(script) -> Iterator[dict]:
+    """NumPy's outputs on the rows as they are stored, and then in other orders."""
+    rows, random = books.read("labels_1"), np.random.default_rng(0)
+    for _ in range(ORDERS):
+        interpreter = Interpreter({"labels_1": rows}.get, Double())
+        interpreter.run(parse(script))
+        yield interpreter.outputs
+        rows = random.permutation(rows)
+
+
+def assert_numpy_agrees(outcome, script):
+    assert outcome.completed, outcome.error
+    assert any(distance(outcome.outputs, answer) <= TOLERANCE for answer in numpy_answers(script)), script
+
+
+# The check does not follow every rounding of these, and another engine may give another answer.
+UNFOLLOWED_TIES = {
+    "a loop converges on it": "out = 1; e = 0; for (i in 1:70) { e = (e + gap + 1) / 2; if (e - 1 == tie) out = 2 }",
+    "the place of an extreme": """v = matrix("1 2 3", rows=3, cols=1); e = 1; out = 1
+        for (i in 1:4) {
+          e = e - (gap + 1) / 4; j = rowIndexMin(cbind(as.matrix(abs(e - tie)), as.matrix(2 ^ (-53))))
+          out = out + as.scalar(v[as.scalar(j), 1])
+        }""",
+    "one of many tied turns": """e = 1; out = 1
+        for (i in 1:20) { e = e * (gap + 1) / e; if (e - 1 == tie) out = out + (i == 3) }""",
+    "one set of other arms": """k = 0; out = 1
+        for (i in 1:12) { if (gap == tie) { k = k + 2 ^ i; out = 1 + (k == 2 ^ 3 + 2 ^ 7 + 2 ^ 9) } }""",
+    "a clamp in a late turn": """out = 1
+        for (i in 1:9) out = out + 1e12 * mean(max(out * w * (gap - tie + i - 8) - out * w, 0)) + mean(w)""",
+    "a pole in a late turn": """out = 1
+        for (i in 1:9) {
+          out = out + mean(w + 0 / (exp(out * (gap + i - 8) / 100 * w / w) - exp(out * (1 + tie) / 100 * w / w)))
+        }""",
+}
+
+
+@pytest.mark.parametrize("name", UNFOLLOWED_TIES)
+def test_a_tie_that_is_not_followed_gets_an_answer_of_numpys(session, name):
+    scripts = [
+        f'{OPENING}tie = {places} * 2 ^ (-53)\n{UNFOLLOWED_TIES[name]}\nwrite(as.matrix(out), "out1")'
+        for places in (-2, 0, 220)
+    ]
+    outcomes = Cluster(session.folder).run_all([(script, {}) for script in scripts])
+    assert any(outcome.completed for outcome in outcomes)
+    for script, outcome in zip(scripts, outcomes):
+        if outcome.code not in ("NUMERICALLY_UNSTABLE", "TOO_FEW_ROWS"):  # A pole may be met in only a few rows.
+            assert_numpy_agrees(outcome, script)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "out = 1 + 1000 * (sum(matrix(0.1, rows=100000, cols=1)) / 10000 - 1) + 0 * gap",
+        """z = 0.3 + mean(w) / 10; for (i in 1:200) z = 3.99 * z * (1 - z)
+        out = 0.99749 - z; for (i in 1:60) out = tanh(3 * out)""",
+        "out = rbind(as.matrix(1), as.matrix(gap))",
+    ],
+    ids=["a long sum of equal terms", "a result that chaos nearly always picks", "a small cell that is only rounding"],
+)
+def test_what_a_few_engines_give_otherwise_gets_an_answer_of_numpys(session, script):
+    script = f'{OPENING}{script}\nwrite(as.matrix(out), "out1")'
+    assert_numpy_agrees(Cluster(session.folder).run(script, {}), script)
+
+
+def test_a_printed_sign_that_rounding_decides_is_one_of_numpys(session):
+    outcome = Cluster(session.folder).run(f'{OPENING}print(sign(gap)); write(as.matrix(mean(w)), "out1")', {})
+    signs = {answer["out1"].item() for answer in numpy_answers(f'{OPENING}write(sign(gap), "out1")')}
+    assert float(outcome.job["printed"][0]) in signs

@@ -1,12 +1,19 @@
 package org.larkspur.coordinator.driver;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.id.DatasetName;
 
 /** Values that come out round here, or equal, though another engine rounds on its way to them. */
 class SeeminglyExactTest {
@@ -116,6 +123,25 @@ class SeeminglyExactTest {
         scripts.assertFails(
                 "w = matrix('0.1 0.2 0.3', 3, 1); a = rowSums(X * t(w)); b = X %*% w; B = 1 + " + test,
                 ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** No aggregate has both spellings, so they stay one product. In exact arithmetic they are equal too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(a == max(b))", "sum(b >= max(a))", "n - sum(a > min(b))"})
+    void oneSpellingTiesWithTheExtremeOfTheOtherAsInExactArithmetic(String count) throws InterruptedException {
+        Matrix x = scripts.consortium().pooled(new DatasetName("X"));
+        double[] w = {0.1, 0.2, 0.3};
+        List<BigDecimal> exact = IntStream.range(0, x.rows())
+                .mapToObj(row -> IntStream.range(0, w.length)
+                        .mapToObj(col -> new BigDecimal(x.get(row, col)).multiply(new BigDecimal(w[col])))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add))
+                .toList();
+        BigDecimal extreme = count.contains("max") ? Collections.max(exact) : Collections.min(exact);
+
+        Matrix result =
+                scripts.run("w = matrix('0.1 0.2 0.3', 3, 1); a = rowSums(X * t(w)); b = X %*% w; B = " + count);
+
+        assertThat(result.get(0, 0)).isEqualTo(Collections.frequency(exact, extreme));
     }
 
     /** NumPy's vectorized power is a last place from the quotient for many a base. */
