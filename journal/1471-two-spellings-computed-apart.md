@@ -8,7 +8,7 @@ The root is that the difference is an exact zero in the perturbed runs too, so n
 
 | Option | Outcome |
 |---|---|
-| Lengthen the list, or list the harmless steps instead | Not built. It leaves `max(abs(a - b)) == 0` and `1e12 * sum(abs(a - b))` |
+| Lengthen the list, or list the harmless steps instead | Not built. It leaves `sum(abs(a - b)) == 0` and `1e12 * sum(abs(a - b))` |
 | Tell them apart in the ranges everywhere | refuses `max(abs(a - b)) < 1e-9` (1282) |
 | Always compute the row sum as written | a round trip more for a descent that is written so, and its approvals no longer fit (1282) |
 | Move the row sum's weights in perturbed runs | Not built. Whole weights cannot be moved without refusing whole scores |
@@ -17,6 +17,10 @@ The root is that the difference is an exact zero in the perturbed runs too, so n
 The difference is then ordinary rounding, which the perturbed runs measure and the ranges follow. A margin is returned, and a test for zero is refused. The list, the limit of 256 and the renaming are gone from `BroadcastRanges`.
 `WeightedRowSums` knows the rewritten products by weak references, so it has no limit. A script that never writes such a row sum pays nothing, and one that does pays a walk over each aggregate's recipe.
 
+**What failed.** The first version computed them apart in every aggregate. That passed in memory, but on a real cluster `max(abs(a - b)) < 1e-9` failed as `TOO_FEW_ROWS`: the greatest rounding error
+is that of a few rows. It is the usual reason to write both, so that one form keeps the single product.
+
 **Cost.** An approved script with both spellings of one product in one aggregate must be approved again. A script that writes their difference as an output is refused, like any other residual.
 
-**What remains.** In `sum(a == max(b))` no aggregate has both, and the count is 1. That is the count in exact arithmetic: `SeeminglyExactTest.oneSpellingTiesWithTheExtremeOfTheOtherAsInExactArithmetic`.
+**What remains.** `max(abs(a - b))` is 0, and so is equal to 0. In `sum(a == max(b))` no aggregate has both, and the count is 1. Both are the answers of exact arithmetic, and `SeeminglyExactTest` holds them to it.
+The greatest gap between functions of the two, such as their sigmoids, is refused like any other extreme of a few rows.

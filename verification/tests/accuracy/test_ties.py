@@ -49,6 +49,12 @@ def test_one_particular_rounding_is_refused(session, script):
     assert verdict.detail.startswith("NUMERICALLY_UNSTABLE"), verdict.detail
 
 
+def test_a_site_releases_the_greatest_gap_between_two_spellings(session):
+    script = """labels = read("labels_1"); w = t(colMeans(labels))
+        write(as.matrix(max(abs(rowSums(labels * t(w)) - labels %*% w)) < 1e-9), "out1")"""
+    assert_numpy_agrees(Cluster(session.folder).run(script, {}), script)
+
+
 def numpy_answers(script) -> Iterator[dict]:
     """NumPy's outputs on the rows as they are stored, and then in other orders."""
     rows, random = books.read("labels_1"), np.random.default_rng(0)

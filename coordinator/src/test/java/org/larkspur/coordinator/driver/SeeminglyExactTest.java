@@ -109,7 +109,8 @@ class SeeminglyExactTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "(max(abs(a - b)) == 0)",
+                "max(a != b)",
+                "(sum(abs(a - b)) == 0)",
                 "(sum((a - b) ^ 2) > 0)",
                 "1e12 * sum(abs(a - b))",
                 "1e12 * sd(a - b)",
@@ -129,19 +130,39 @@ class SeeminglyExactTest {
     @ParameterizedTest
     @ValueSource(strings = {"sum(a == max(b))", "sum(b >= max(a))", "n - sum(a > min(b))"})
     void oneSpellingTiesWithTheExtremeOfTheOtherAsInExactArithmetic(String count) throws InterruptedException {
-        Matrix x = scripts.consortium().pooled(new DatasetName("X"));
-        double[] w = {0.1, 0.2, 0.3};
-        List<BigDecimal> exact = IntStream.range(0, x.rows())
-                .mapToObj(row -> IntStream.range(0, w.length)
-                        .mapToObj(col -> new BigDecimal(x.get(row, col)).multiply(new BigDecimal(w[col])))
-                        .reduce(BigDecimal.ZERO, BigDecimal::add))
-                .toList();
+        List<BigDecimal> exact = exactScores(0, 1, 2);
         BigDecimal extreme = count.contains("max") ? Collections.max(exact) : Collections.min(exact);
 
         Matrix result =
                 scripts.run("w = matrix('0.1 0.2 0.3', 3, 1); a = rowSums(X * t(w)); b = X %*% w; B = " + count);
 
         assertThat(result.get(0, 0)).isEqualTo(Collections.frequency(exact, extreme));
+    }
+
+    /** Computed apart, the greatest gap would be that of a few rows, and a real site would refuse it. */
+    @Test
+    void theGreatestGapBetweenTwoSpellingsIsThatOfExactArithmetic() throws InterruptedException {
+        List<BigDecimal> sums = exactScores(0, 1, 2);
+        List<BigDecimal> reversed = exactScores(2, 1, 0);
+        double exact = IntStream.range(0, sums.size())
+                .mapToDouble(
+                        row -> sums.get(row).subtract(reversed.get(row)).abs().doubleValue())
+                .max()
+                .orElseThrow();
+
+        Matrix result = scripts.run("w = matrix('0.1 0.2 0.3', 3, 1); B = max(abs(rowSums(X * t(w)) - X %*% w))");
+
+        assertThat(result.get(0, 0)).isEqualTo(exact);
+    }
+
+    private List<BigDecimal> exactScores(int... order) {
+        Matrix x = scripts.consortium().pooled(new DatasetName("X"));
+        double[] w = {0.1, 0.2, 0.3};
+        return IntStream.range(0, x.rows())
+                .mapToObj(row -> IntStream.of(order)
+                        .mapToObj(col -> new BigDecimal(x.get(row, col)).multiply(new BigDecimal(w[col])))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add))
+                .toList();
     }
 
     /** NumPy's vectorized power is a last place from the quotient for many a base. */
