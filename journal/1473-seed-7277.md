@@ -20,3 +20,5 @@ The first sighting was deleted, so it cannot be shown to be this one. But it has
 | **Treat the power as any other library function** | taken, in `Perturbation` and `CellRanges`. The script is refused on every processor |
 
 A result of few bits, such as `4 ^ (-1)`, stays exact, and `1 / v` is as exact as before. Test: `SeeminglyExactTest.aPowerOfMinusOneIsRoundedLikeAnyOther`.
+
+**Cost.** On the fuzzer's seeds 4,000 to 7,999, with this and the cures of 1470 to 1472, the same 58 of 3,209 stable scripts are refused as before (1.81%). Two unstable ones more are refused, and none is wrong.
