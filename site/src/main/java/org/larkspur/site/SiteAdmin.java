@@ -21,12 +21,16 @@ import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.Secret;
 
 /** What a site's operator does to it. Whoever can read the site's secret may publish; nobody else can. */
 public final class SiteAdmin {
     static final String PATH = "/publish";
+
+    /** A request is the folder's absolute path, with this in front if rows may be dropped. */
+    static final String ALLOWING_DROPS = DroppedRows.FLAG + " ";
 
     private static final Duration RETRY = Duration.ofMillis(200);
     /** A site that was started a moment ago has not opened its port yet. */
@@ -40,12 +44,13 @@ public final class SiteAdmin {
      *
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
-    public static Published publish(SiteConfig config, Path folder) throws IOException {
+    public static Published publish(SiteConfig config, Path folder, DroppedRows drops) throws IOException {
+        String request = (drops == DroppedRows.ALLOW ? ALLOWING_DROPS : "")
+                + folder.toAbsolutePath().normalize();
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
         while (true) {
             try {
-                Optional<Published> published =
-                        ask(config, folder.toAbsolutePath().normalize().toString());
+                Optional<Published> published = ask(config, request);
                 if (published.isPresent()) {
                     return published.get();
                 }
@@ -77,20 +82,20 @@ public final class SiteAdmin {
         }
     }
 
-    static String proof(SiteConfig config, String folder) throws IOException {
-        return "Bearer " + HexFormat.of().formatHex(new Secret(config.siteSecret()).derive("publish " + folder));
+    static String proof(SiteConfig config, String request) throws IOException {
+        return "Bearer " + HexFormat.of().formatHex(new Secret(config.siteSecret()).derive("publish " + request));
     }
 
     /** Empty while the site is starting. */
-    private static Optional<Published> ask(SiteConfig config, String folder) throws IOException {
+    private static Optional<Published> ask(SiteConfig config, String request) throws IOException {
         URI address = URI.create(
                 "http://" + config.http().host() + ":" + config.http().port() + PATH);
         HttpURLConnection call = (HttpURLConnection) address.toURL().openConnection(Proxy.NO_PROXY);
         try {
-            call.setRequestProperty("Authorization", proof(config, folder));
+            call.setRequestProperty("Authorization", proof(config, request));
             call.setDoOutput(true);
-            try (OutputStream request = call.getOutputStream()) {
-                request.write(folder.getBytes(UTF_8));
+            try (OutputStream body = call.getOutputStream()) {
+                body.write(request.getBytes(UTF_8));
             }
             return switch (call.getResponseCode()) {
                 case HttpURLConnection.HTTP_OK -> Optional.of(published(text(call.getInputStream())));
@@ -104,10 +109,9 @@ public final class SiteAdmin {
         }
     }
 
-    /** A site of an earlier release gives only the version. */
     private static Published published(String reply) {
         String[] parts = reply.split("\n", 2);
-        return new Published(new DataVersion(parts[0]), parts.length > 1 ? parts[1] : "");
+        return new Published(new DataVersion(parts[0]), parts[1]);
     }
 
     private static String text(InputStream body) throws IOException {

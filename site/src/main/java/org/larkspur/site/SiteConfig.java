@@ -14,7 +14,7 @@ import org.larkspur.site.boundary.KeptSegments;
  * What a site's operator decides, as one JSON file. Only {@code stateDir} may be lost without harm.
  *
  * @param stateDir the imported data and the spill space, all of which can be rebuilt
- * @param sourceDir the first version's {@code <dataset>.parquet} or {@code .csv} files, which must stay there
+ * @param sourceDir the first version's {@code <dataset>.parquet} or {@code .csv} files
  * @param boundaryLogCopy the boundary log's second copy, outside {@code stateDir}
  * @param boundaryLogArchives folders that each receive the log's old segments, compressed; with none, they stay in the log.
  *     An archive gains a log that stops growing, and one burst's lines were 3.9 times smaller there. There is none unless

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.SiteStore;
 
@@ -80,8 +81,8 @@ final class SiteHttp implements AutoCloseable {
     }
 
     private Reply publish(PageRequest request) throws IOException {
-        String folder = request.body();
-        if (!request.isLocal() || !isProof(request.authorization(), folder)) {
+        String body = request.body();
+        if (!request.isLocal() || !isProof(request.authorization(), body)) {
             return new Reply(
                     HttpURLConnection.HTTP_FORBIDDEN,
                     TEXT,
@@ -93,13 +94,16 @@ final class SiteHttp implements AutoCloseable {
         }
         try {
             SiteStore store = running.get().store();
-            Published published = store.publishAndReport(Path.of(folder));
+            Published published = body.startsWith(SiteAdmin.ALLOWING_DROPS)
+                    ? store.publishAndReport(
+                            Path.of(body.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW)
+                    : store.publishAndReport(Path.of(body), DroppedRows.REFUSE);
             if (!awaitConfirmation(store)) {
                 return new Reply(
                         HttpURLConnection.HTTP_GATEWAY_TIMEOUT,
                         TEXT,
-                        "%s serves version %s, but no leading coordinator has confirmed its new datasets. Until one has, jobs on them may run without this site's rows. Publish the same folder again to find out"
-                                .formatted(config.site(), published.version()));
+                        "%s serves version %s, but no leading coordinator has confirmed its new datasets. Until one has, jobs on them may run without this site's rows. Publish the same folder again to find out.\n%s"
+                                .formatted(config.site(), published.version(), published.summary()));
             }
             return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary());
         } catch (ImportException | InvalidPathException e) {
@@ -120,8 +124,8 @@ final class SiteHttp implements AutoCloseable {
         return true;
     }
 
-    private boolean isProof(String proof, String folder) throws IOException {
+    private boolean isProof(String proof, String body) throws IOException {
         return MessageDigest.isEqual(
-                proof.getBytes(UTF_8), SiteAdmin.proof(config, folder).getBytes(UTF_8));
+                proof.getBytes(UTF_8), SiteAdmin.proof(config, body).getBytes(UTF_8));
     }
 }

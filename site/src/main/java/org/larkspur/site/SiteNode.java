@@ -29,6 +29,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.gateway.ProvisionalStore;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
+import org.larkspur.site.migration.StoreMigration;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
@@ -81,6 +82,7 @@ public record SiteNode(
             log.close();
             throw e;
         }
+        StoreMigration.run(settings, config.sourceDir());
         SiteStore store = SiteStore.open(settings, config.sourceDir());
         Files.deleteIfExists(confirmation);
         Evaluator evaluator =
@@ -143,8 +145,9 @@ public record SiteNode(
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */
     public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets) throws IOException {
         config.makeFoldersPrivate();
-        SiteStore.open(storeSettings(config, new PolicyFile(config.policyFile())), datasets)
-                .close();
+        StoreSettings settings = storeSettings(config, new PolicyFile(config.policyFile()));
+        StoreMigration.run(settings, config.sourceDir());
+        SiteStore.open(settings, datasets).close();
     }
 
     private static Optional<MaskedExchange> load(MaskedExchange.Site site) throws IOException {

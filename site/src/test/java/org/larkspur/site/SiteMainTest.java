@@ -37,6 +37,7 @@ import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 
 /** A site as its operator meets it: a process, with no coordinator in reach. */
@@ -86,8 +87,8 @@ class SiteMainTest {
     @Test
     void publishesAndStillServesThatVersionAfterAKillAndALostDisk() throws Exception {
         Process site = start();
-        Published published = SiteAdmin.publish(config, loans("next", 2));
-        assertThat(published.summary()).isEqualTo("Replaced: loans");
+        Published published = SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE);
+        assertThat(published.summary()).isEqualTo("Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)");
         DataVersion second = published.version();
         assertThat(get("/health")).contains(second.name());
         assertThat(get("/metrics"))
@@ -113,14 +114,14 @@ class SiteMainTest {
         Path next = loans("next", 2);
         Files.move(next.resolve("loans.csv"), next.resolve("margins.csv"));
 
-        assertThatThrownBy(() -> SiteAdmin.publish(config, next))
+        assertThatThrownBy(() -> SiteAdmin.publish(config, next, DroppedRows.REFUSE))
                 .hasMessageContaining("no leading coordinator has confirmed its new datasets");
     }
 
     @Test
     void doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack() throws Exception {
         Process site = start();
-        SiteAdmin.publish(config, loans("next", 2));
+        SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE);
         site.destroy();
         site.waitFor();
         new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
@@ -144,7 +145,9 @@ class SiteMainTest {
 
         Files.writeString(rows, sound);
         start();
-        assertThat(SiteAdmin.publish(config, loans("next", 2)).summary()).isEqualTo("Replaced: loans");
+        assertThat(SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE)
+                        .summary())
+                .isEqualTo("Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)");
     }
 
     @Test
@@ -152,7 +155,7 @@ class SiteMainTest {
         start();
         Path bad = loans("bad", 2);
         Files.writeString(bad.resolve("loans.csv"), "7,3\n", StandardOpenOption.APPEND);
-        assertThatThrownBy(() -> SiteAdmin.publish(config, bad))
+        assertThatThrownBy(() -> SiteAdmin.publish(config, bad, DroppedRows.REFUSE))
                 .isInstanceOf(ImportException.class)
                 .hasMessageStartingWith(bad.resolve("loans.csv") + ": column 'key' has a duplicate");
 

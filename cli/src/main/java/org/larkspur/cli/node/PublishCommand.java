@@ -2,11 +2,13 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.larkspur.cli.DropOption;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,12 +22,15 @@ public final class PublishCommand extends Subcommand {
     @Parameters(
             index = "1",
             paramLabel = "FOLDER",
-            description = "The datasets to add or replace. The site keeps a copy of their files.")
+            description = "The datasets to add or replace. The site keeps its own copy of their rows.")
     private Path folder;
+
+    @Mixin
+    private DropOption drops;
 
     @Override
     protected void run() throws IOException {
-        Published published = SiteAdmin.publish(SiteConfig.read(config), folder.toAbsolutePath());
+        Published published = SiteAdmin.publish(SiteConfig.read(config), folder, drops.choice());
         out().println("Now serving version " + published.version() + ".");
         out().println(published.summary());
     }

@@ -113,7 +113,7 @@ public final class KeptSegments {
         return present;
     }
 
-    /** An earlier release kept no mark, and let segments be moved anywhere. Its log counts from its last gap. */
+    /** A log whose mark is missing or damaged counts from its last gap. */
     private long readMark(NavigableSet<Long> present) throws IOException {
         Optional<Long> stored = storedMark();
         if (stored.isPresent()) {

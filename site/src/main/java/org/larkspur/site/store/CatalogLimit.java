@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.Announcement;
@@ -12,11 +11,10 @@ import org.larkspur.site.source.ImportException;
 
 /** Keeps what a site has to announce within what the coordinators keep. */
 record CatalogLimit(SiteId site, TableDirectory directory) {
-    /** A site that an older release let pass the limit may publish whatever takes it no further. */
-    void check(Optional<Publication> last, Publication next) throws IOException {
+    void check(Publication next) throws IOException {
         Map<DatasetName, Integer> sizes = sizesOf(next);
-        long bytes = totalOf(sizes);
-        if (bytes > Announcement.MAX_BYTES_OF_HOLDINGS && (last.isEmpty() || bytes > totalOf(sizesOf(last.get())))) {
+        long bytes = sizes.values().stream().mapToLong(Integer::longValue).sum();
+        if (bytes > Announcement.MAX_BYTES_OF_HOLDINGS) {
             Map.Entry<DatasetName, Integer> largest = Collections.max(sizes.entrySet(), Map.Entry.comparingByValue());
             throw new ImportException(("the names of the columns and levels of all the site's datasets would take %d"
                             + " bytes, and the limit is %d. '%s' takes the most, %d: give it fewer levels, or shorter names")
@@ -31,9 +29,5 @@ record CatalogLimit(SiteId site, TableDirectory directory) {
             sizes.put(part.dataset(), Announcement.bytesOf(new MappedTable(site, part.dataset(), file).holding()));
         }
         return sizes;
-    }
-
-    private static long totalOf(Map<DatasetName, Integer> sizes) {
-        return sizes.values().stream().mapToLong(Integer::longValue).sum();
     }
 }

@@ -78,8 +78,27 @@ final class Fingerprints implements AutoCloseable {
         }
     }
 
+    /** How many of the earlier rows have a key that the later ones lack. */
+    static long keysDropped(Path before, Path after) throws IOException {
+        try (Fingerprints old = new Fingerprints(before);
+                Fingerprints fresh = new Fingerprints(after)) {
+            long dropped = 0;
+            for (; !old.ended; old.advance()) {
+                while (!fresh.ended && fresh.key < old.key) {
+                    fresh.advance();
+                }
+                if (fresh.ended || fresh.key > old.key) {
+                    dropped++;
+                } else {
+                    fresh.advance();
+                }
+            }
+            return dropped;
+        }
+    }
+
     /**
-     * The same for rows that are known by their cells alone. Empty unless most rows can be told apart that way: among
+     * {@link #differingRows} for rows that are known by their cells alone. Empty unless most rows can be told apart that way: among
      * labels, 100 defaults and 90 cures would look like ten changes. Rows without keys have nothing else to be known by.
      */
     static OptionalLong differingButForKeys(Path before, Path after, boolean keyed) throws IOException {

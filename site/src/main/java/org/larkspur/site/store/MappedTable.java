@@ -12,15 +12,11 @@ final class MappedTable implements StoredTable {
     private final TableFile file;
 
     MappedTable(SiteId site, DatasetName dataset, TableFile file) {
-        this(site, dataset, file, file.footer().meanKeyRest());
-    }
-
-    MappedTable(SiteId site, DatasetName dataset, TableFile file, long meanKeyRest) {
         Footer footer = file.footer();
 
         this.file = file;
         this.holding = new Holding(
-                site, dataset, footer.schema(), footer.rows(), footer.meanKey(), meanKeyRest, footer.keys());
+                site, dataset, footer.schema(), footer.rows(), footer.meanKey(), footer.meanKeyRest(), footer.keys());
     }
 
     @Override

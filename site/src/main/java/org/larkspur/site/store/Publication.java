@@ -10,13 +10,18 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 
-/** One version, and how to make it again. */
-record Publication(DataVersion version, List<Part> parts) {
-    /** @param source a file that gives this table, within the archive, or absolute if an earlier release left it with its owner; empty if there was none */
-    record Part(DatasetName dataset, TableId table, String source) {}
+/** One version: the table of each dataset. */
+public record Publication(DataVersion version, List<Part> parts) {
+    /** @param schema the archive's name for the schema by which it was imported; empty for rows from a program */
+    public record Part(DatasetName dataset, TableId table, String schema) {
+        /** A program can give its rows again, and they may be too many to hold twice. */
+        boolean needsCopy() {
+            return !schema.isEmpty();
+        }
+    }
 
     /** The same content always gets the same name. Without the secret, the name says nothing about the content. */
-    static Publication of(Collection<Part> parts, Secret siteSecret) throws IOException {
+    public static Publication of(Collection<Part> parts, Secret siteSecret) throws IOException {
         List<Part> sorted =
                 parts.stream().sorted(Comparator.comparing(Part::dataset)).toList();
         String content = sorted.stream()

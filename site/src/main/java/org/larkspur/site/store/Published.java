@@ -1,40 +1,32 @@
 package org.larkspur.site.store;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.store.Publication.Part;
 
-/** @param summary for the owner: a line for each thing that can become of a dataset or a file, with their names */
+/** @param summary for the owner: a line for each dataset, with its rows before and after, and the files that were not read */
 public record Published(DataVersion version, String summary) {
-    static Published of(Publication last, Publication next, Set<DatasetName> delivered, List<String> strays) {
-        Map<String, List<String>> outcomes = new LinkedHashMap<>();
-        for (Part part : next.parts()) {
-            Optional<TableId> before = last.part(part.dataset()).map(Part::table);
-            String outcome;
-            if (!delivered.contains(part.dataset())) {
-                outcome = "Not in the folder, and served as before";
-            } else if (before.isEmpty()) {
-                outcome = "Added";
-            } else {
-                outcome = before.get().equals(part.table()) ? "The same rows as before" : "Replaced";
-            }
-            outcomes.computeIfAbsent(outcome, _ -> new ArrayList<>())
-                    .add(part.dataset().name());
+    static Published of(
+            DataVersion version, List<DatasetChange> changes, Set<DatasetName> delivered, List<String> strays) {
+        List<String> lines = new ArrayList<>();
+        for (DatasetChange change : changes) {
+            lines.add("%s: %s (%s)".formatted(outcomeOf(change, delivered), change.dataset(), change.counts()));
+            change.lostColumns().forEach(line -> lines.add("  Warning: " + line));
         }
         if (!strays.isEmpty()) {
-            outcomes.put("Not read", strays);
+            lines.add("Not read: " + String.join(", ", strays));
         }
-        return new Published(
-                next.version(),
-                outcomes.entrySet().stream()
-                        .map(outcome -> outcome.getKey() + ": " + String.join(", ", outcome.getValue()))
-                        .collect(Collectors.joining("\n")));
+        return new Published(version, String.join("\n", lines));
+    }
+
+    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered) {
+        if (!delivered.contains(change.dataset())) {
+            return "Not in the folder, and served as before";
+        } else if (change.before().isEmpty()) {
+            return "Added";
+        }
+        return change.keepsItsTable() ? "The same rows as before" : "Replaced";
     }
 }

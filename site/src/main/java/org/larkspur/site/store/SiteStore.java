@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +15,10 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SourceFiles;
@@ -35,6 +36,7 @@ public final class SiteStore implements AutoCloseable {
     private final TableDirectory directory;
     private final VersionArchive archive;
     private final TableImporter importer;
+    private final TableRestorer restorer;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -52,7 +54,7 @@ public final class SiteStore implements AutoCloseable {
 
     /**
      * Comes back with what was last published, whatever the state disk holds, or fails. The first time, publishes the
-     * folder. Later the folder serves only to replace a damaged copy in the archive, by a file with the very same rows.
+     * folder. Later the folder is read only for a table of which both copies are lost, and must give the very same rows.
      */
     public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
         return open(settings, importer -> importer.first(firstVersion), Optional.of(firstVersion));
@@ -70,7 +72,7 @@ public final class SiteStore implements AutoCloseable {
             List<Publication> recorded = store.archive.publications();
             if (recorded.isEmpty()) {
                 store.archive.requireUnused();
-                store.publish(firstVersion);
+                store.publish(firstVersion, DroppedRows.ALLOW);
             } else {
                 store.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
             }
@@ -87,9 +89,10 @@ public final class SiteStore implements AutoCloseable {
 
     /** How many tables a site remembers having published, without opening its store. */
     public static long tablesPublished(Path archiveFolder) throws IOException {
-        return Files.notExists(archiveFolder)
+        Path history = archiveFolder.resolve(VersionArchive.HISTORY);
+        return Files.notExists(history)
                 ? 0
-                : new VersionArchive(archiveFolder).history().size();
+                : JsonFile.read(history, ObjectNode.class).path("tables").size();
     }
 
     private SiteStore(StoreSettings settings) throws IOException {
@@ -98,6 +101,7 @@ public final class SiteStore implements AutoCloseable {
         this.directory = new TableDirectory(settings.folder(), settings.keyDigestSecret());
         this.archive = new VersionArchive(settings.archiveFolder());
         this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
+        this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -141,26 +145,31 @@ public final class SiteStore implements AutoCloseable {
 
     /** Publishes all of a folder's datasets or none. Datasets that it lacks carry over. Running jobs notice nothing. */
     public DataVersion publish(Path folder) throws IOException {
-        return publishAndReport(folder).version();
+        return publishAndReport(folder, DroppedRows.REFUSE).version();
     }
 
     /** The same, with what became of each dataset. */
-    public Published publishAndReport(Path folder) throws IOException {
+    public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
         disks.lock();
         try {
-            Publication last = versions.publications().getLast();
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
-            publish(importer -> importer.retaining(folder));
-            return Published.of(last, versions.publications().getLast(), delivered, strays);
+            List<DatasetChange> changes = publish(importer -> importer.next(folder), drops);
+            return Published.of(current().version(), changes, delivered, strays);
         } finally {
             disks.unlock();
         }
     }
 
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
-        return publish(importer -> importer.fromMemory(datasets));
+        disks.lock();
+        try {
+            publish(importer -> importer.fromMemory(datasets), DroppedRows.ALLOW);
+            return current().version();
+        } finally {
+            disks.unlock();
+        }
     }
 
     /** A leader says that the ledger has this version's announcement. Waits for no disk. */
@@ -202,6 +211,7 @@ public final class SiteStore implements AutoCloseable {
                 noteConfirmation();
                 directory.unmapDropped();
                 directory.scrub(scrubBytes);
+                restorer.scrubCopies(versions.parts(), scrubBytes);
             }
         } finally {
             disks.unlock();
@@ -221,7 +231,7 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private DataVersion publish(Delivery delivery) throws IOException {
+    private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {
         disks.lock();
         try {
             if (closed) {
@@ -234,12 +244,18 @@ public final class SiteStore implements AutoCloseable {
             Map<DatasetName, Part> parts = new HashMap<>();
             Optional<Publication> last = served.stream().reduce((older, newer) -> newer);
             last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
-            delivery.to(importer).forEach(part -> parts.put(part.dataset(), part));
+            List<Part> delivered = delivery.to(importer);
+            delivered.forEach(part -> parts.put(part.dataset(), part));
             Publication next = Publication.of(parts.values(), settings.siteSecret());
             if (last.isPresent()) {
-                requireNoFewChanges(last.get(), next);
+                new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last.get(), next);
             }
-            new CatalogLimit(settings.site(), directory).check(last, next);
+            new CatalogLimit(settings.site(), directory).check(next);
+            List<DatasetChange> changes = DatasetChange.between(last, next, directory, archive);
+            drops.check(changes);
+            for (Part part : delivered) {
+                restorer.keepCopy(part);
+            }
             if (last.isPresent()
                     && !hasUnconfirmedDatasets()
                     && parts.size() > last.get().parts().size()) {
@@ -247,7 +263,7 @@ public final class SiteStore implements AutoCloseable {
             }
             commit(next, Duration.ZERO, last.isPresent());
             listeners.forEach(Runnable::run);
-            return next.version();
+            return changes;
         } finally {
             untidy = !closed;
             tidy();
@@ -256,42 +272,27 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
-        for (Part part : recorded.stream()
-                .flatMap(version -> version.parts().stream())
-                .distinct()
-                .toList()) {
-            clearIfDamaged(part);
+        for (Publication version : recorded) {
+            for (Part part : version.parts()) {
+                restorer.makeRoom(part.table());
+            }
         }
         Publication last = recorded.getLast();
-        Publication rebuilt;
         try {
-            rebuilt = Publication.of(importer.restored(last, spares), settings.siteSecret());
+            restorer.restore(last, spares);
         } catch (ImportException e) {
-            throw new ImportException(
-                    "version %s cannot be rebuilt, and no other will be served in its place: %s. Put the files that were published in source_dir, and start again. If they are gone, %s"
-                            .formatted(last.version(), e.getMessage(), archive.howToStartAnew()));
+            throw archive.cannotRebuild(last.version(), e);
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
-        commit(rebuilt, settings.grace(), false);
+        commit(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), false);
         untidy = true;
         tidy();
     }
 
-    /** The disk may have no room for a table beside its damaged self. One without a copy in the archive is left alone. */
-    private void clearIfDamaged(Part part) throws IOException {
-        Optional<Path> damaged = directory.damaged(part.table());
-        if (damaged.isPresent()) {
-            LOG.warn("{} is damaged, and will be rebuilt", damaged.get());
-            if (archive.holds(part.source())) {
-                Files.write(damaged.get(), new byte[0]);
-            }
-        }
-    }
-
     private void recoverOld(Publication old) {
         try {
-            if (Publication.of(importer.restored(old, Optional.empty()), settings.siteSecret())
-                    .equals(old)) {
+            if (Publication.of(old.parts(), settings.siteSecret()).equals(old)) {
+                restorer.restore(old, Optional.empty());
                 versions.makeCurrent(old, snapshotOf(old), settings.grace());
             } else {
                 LOG.warn("Version {} is gone: the site has another secret", old.version());
@@ -299,10 +300,6 @@ public final class SiteStore implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("Version {} is gone: {}", old.version(), e.getMessage());
         }
-    }
-
-    private void requireNoFewChanges(Publication last, Publication next) throws IOException {
-        new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last, next);
     }
 
     /**
@@ -328,6 +325,7 @@ public final class SiteStore implements AutoCloseable {
         }
         versions.makeCurrent(next, snapshot, grace);
         LOG.info("Serving version {}", next.version());
+        snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
     }
 
     private void noteConfirmation() {
@@ -355,9 +353,7 @@ public final class SiteStore implements AutoCloseable {
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = directory.find(part.table()).orElseThrow();
-            tables.put(
-                    part.dataset(),
-                    new MappedTable(settings.site(), part.dataset(), file, meanKeyRestOf(file.footer())));
+            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
             if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
                 keyHashes.put(
                         file.footer().keys(),
@@ -368,31 +364,14 @@ public final class SiteStore implements AutoCloseable {
         return new Snapshot(publication.version(), tables, keyHashes);
     }
 
-    /** An earlier release wrote none. Importing the same rows again keeps its file, so the keys are read instead. */
-    private long meanKeyRestOf(Footer footer) {
-        if (footer.mayLackMeanKeyRest()) {
-            try {
-                KeyTally tally = new KeyTally(settings.keyDigestSecret());
-                if (Fingerprints.digest(archive.fingerprints(footer.id()), 0, footer.rows(), tally)
-                        .equals(footer.keys())) {
-                    return Holding.restOf(tally.mean());
-                }
-            } catch (IOException e) {
-                LOG.warn("The keys of table {} cannot be read: {}", footer.id().hex(), e.getMessage());
-            }
-        }
-        return footer.meanKeyRest();
-    }
-
-    /** The list is rewritten before anything is deleted, so that it never names a table or a source that is gone. */
+    /** The list is rewritten before anything is deleted, so that it never names a table that is gone. */
     private void tidy() {
         if (!untidy) {
             return;
         }
         try {
             List<Publication> served = versions.publications();
-            List<Part> parts =
-                    served.stream().flatMap(version -> version.parts().stream()).toList();
+            List<Part> parts = versions.parts();
             Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
             for (Part part : parts) {
                 Optional<TableFile> file = directory.find(part.table());

@@ -129,7 +129,7 @@ final class TableDirectory implements AutoCloseable {
         return null;
     }
 
-    private Path pathOf(TableId id) {
+    Path pathOf(TableId id) {
         return tables.resolve(id.hex() + ".table");
     }
 }

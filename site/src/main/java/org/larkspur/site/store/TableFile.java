@@ -13,7 +13,8 @@ import org.larkspur.algebra.Checksum;
 import org.larkspur.protocol.disk.FileStamp;
 
 /**
- * A table's file, mapped whole: its cells from the first byte on, and then its {@link Footer}.
+ * A table's file, mapped whole: its cells from the first byte on, then its keys, and then its {@link Footer}. So the file
+ * alone is enough to write the table again.
  *
  * <p>Whoever computes from a block gets a private copy that has passed its checksum. A check in place would not see the
  * bytes that the reader saw, since a page may be dropped and come off the disk again at any time.
@@ -121,9 +122,8 @@ final class TableFile implements AutoCloseable {
     }
 
     private void check(FileChannel file, int index) {
-        long from = (long) index * Table.BLOCK_ROWS * footer.rowBytes();
         try {
-            if (!corrupt() && !MappedFiles.matches(file, from, cells(index).byteSize(), footer.checksums()[index])) {
+            if (!corrupt() && !footer.matches(file, index)) {
                 mismatched = true;
             }
         } catch (IOException e) {
@@ -134,8 +134,7 @@ final class TableFile implements AutoCloseable {
     private MemorySegment cells(int index) {
         Objects.checkIndex(index, footer.checksums().length);
         long first = (long) index * Table.BLOCK_ROWS;
-        long rows = Math.min(Table.BLOCK_ROWS, footer.rows() - first);
-        return bytes.asSlice(first * footer.rowBytes(), rows * footer.rowBytes());
+        return bytes.asSlice(first * footer.rowBytes(), footer.rowsIn(index) * footer.rowBytes());
     }
 
     /** Whether no program has written, replaced or removed the file since it was mapped. */

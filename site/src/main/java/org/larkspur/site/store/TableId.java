@@ -1,4 +1,4 @@
 package org.larkspur.site.store;
 
 /** The SHA-256 of a table's column names, keys and cells. It would let one test guesses, so it stays at the site. */
-record TableId(String hex) {}
+public record TableId(String hex) {}

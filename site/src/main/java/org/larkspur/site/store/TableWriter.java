@@ -1,12 +1,15 @@
 package org.larkspur.site.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -67,7 +70,8 @@ final class TableWriter implements RowSource.Sink {
 
     private static TableId writeAscending(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
         try (FileChannel table = FileChannel.open(draft.table(), CREATE, TRUNCATE_EXISTING, WRITE);
-                FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
+                FileChannel fingerprints =
+                        FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, READ, WRITE)) {
             TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
             source.sendTo(writer);
             return writer.finish(source);
@@ -158,9 +162,26 @@ final class TableWriter implements RowSource.Sink {
                 duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
                 secretMark,
                 statistics,
-                blocks);
+                blocks,
+                appendKeys(blocks.length));
         writeFully(table, footer.encode());
         return id;
+    }
+
+    /** @return the checksum of each block's keys */
+    private int[] appendKeys(int blocks) throws IOException {
+        InputStream written = Channels.newInputStream(fingerprints.position(0));
+        int[] sums = new int[blocks];
+        for (int index = 0; index < blocks; index++) {
+            ByteBuffer prints = ByteBuffer.wrap(written.readNBytes(Table.BLOCK_ROWS * Fingerprints.ROW_BYTES));
+            block.clear();
+            for (int at = 0; at < prints.limit(); at += Fingerprints.ROW_BYTES) {
+                block.putLong(prints.getLong(at));
+            }
+            sums[index] = Checksum.of(block.flip());
+            writeFully(table, block);
+        }
+        return sums;
     }
 
     private static void writeFully(FileChannel file, ByteBuffer bytes) throws IOException {

@@ -1,7 +1,6 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,29 +9,35 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The store's part of the mark disk: the list of versions that jobs may still use, the files they came from, and their
- * rows' fingerprints. The list is the one authority on which version is current; rewriting it is the act of publishing.
+ * The store's part of the mark disk: the list of versions that jobs may still use, a copy of each of their tables, their
+ * schemas and their rows' fingerprints. The list is the one authority on which version is current; rewriting it is the
+ * act of publishing.
  */
-final class VersionArchive {
+public final class VersionArchive {
     private static final Logger LOG = LoggerFactory.getLogger(VersionArchive.class);
 
+    /** Of the whole store. The list and the history each state it. */
+    public static final int FORMAT = 4;
+
     /** @param publications oldest first */
-    record Index(List<Publication> publications) {}
+    public record Index(int format, List<Publication> publications) {}
 
     /** @param tables the latest first */
-    record History(List<Publication.Part> tables) {}
+    public record History(int format, List<Publication.Part> tables) {}
 
-    static final String INDEX = "publications.json";
+    public static final String HISTORY = "history.json";
+    public static final String INDEX = "publications.json";
 
     /** Each costs 16 bytes a row. */
     private static final int TABLES_REMEMBERED_PER_DATASET = 12;
@@ -42,9 +47,9 @@ final class VersionArchive {
     private final Path unconfirmed;
     private final Path files;
 
-    VersionArchive(Path folder) throws IOException {
+    public VersionArchive(Path folder) throws IOException {
         this.index = folder.resolve(INDEX);
-        this.history = folder.resolve("history.json");
+        this.history = folder.resolve(HISTORY);
         this.unconfirmed = folder.resolve("unconfirmed");
         this.files = Durable.createFolder(folder.toAbsolutePath().normalize().resolve("archive"));
     }
@@ -66,7 +71,7 @@ final class VersionArchive {
         Publication remembered = Publication.of(latest.values(), siteSecret);
         DataVersion listed = Publication.of(last.parts(), siteSecret).version();
         if (remembered.version().equals(last.version())
-                && (!listed.equals(last.version()) || sourcesHeld(remembered) > sourcesHeld(last))) {
+                && (!listed.equals(last.version()) || schemasHeld(remembered) > schemasHeld(last))) {
             LOG.warn("{} is damaged, and is mended from {}", index, history);
             List<Publication> mended = new ArrayList<>(recorded);
             mended.set(mended.size() - 1, remembered);
@@ -78,8 +83,10 @@ final class VersionArchive {
                 .formatted(index, howToStartAnew()));
     }
 
-    private long sourcesHeld(Publication publication) {
-        return publication.parts().stream().filter(part -> holds(part.source())).count();
+    private long schemasHeld(Publication publication) {
+        return publication.parts().stream()
+                .filter(part -> Files.isRegularFile(schema(part.schema())))
+                .count();
     }
 
     /** The history is written after the list, so it shows a list that is missing. */
@@ -90,13 +97,19 @@ final class VersionArchive {
         }
     }
 
-    String howToStartAnew() {
+    public ImportException cannotRebuild(DataVersion version, ImportException cause) {
+        return new ImportException(
+                "version %s cannot be rebuilt, and no other will be served in its place: %s. Put the files that were published in source_dir, and start again. If they are gone, %s"
+                        .formatted(version, cause.getMessage(), howToStartAnew()));
+    }
+
+    private String howToStartAnew() {
         return "set source_dir to all the data that it is to serve and its schemas, move %s away, and make an empty folder in its place"
                 .formatted(index.getParent());
     }
 
     void record(List<Publication> publications) throws IOException {
-        JsonFile.write(index, new Index(publications));
+        JsonFile.write(index, new Index(FORMAT, publications));
     }
 
     void noteUnconfirmedDatasets() throws IOException {
@@ -128,37 +141,52 @@ final class VersionArchive {
                     .limit(TABLES_REMEMBERED_PER_DATASET - 1)
                     .forEach(tables::add);
         }
-        JsonFile.write(history, new History(tables));
+        JsonFile.write(history, new History(FORMAT, tables));
     }
 
-    /** A copy rather than a link, since the owner may overwrite the file with next month's. */
-    String retain(Path source) throws IOException {
-        if (!Files.isRegularFile(source) || !Files.isReadable(source)) {
-            throw new ImportException("it is not a file that the site can read").in(source);
-        }
-        String name = UUID.randomUUID() + "-" + source.getFileName();
-        Durable.copy(source, files.resolve(name));
+    /** @return its name, which is a hash of its content */
+    public String keepSchema(byte[] json) throws IOException {
+        String name = Sha256.hex(json);
+        Durable.write(schema(name), json);
         return name;
     }
 
-    /** Earlier releases left the first version's files with their owner. */
-    boolean holds(String source) {
-        return locate(source).startsWith(files) && Files.isRegularFile(locate(source));
+    Path schema(String name) {
+        return files.resolve(name + ".schema");
     }
 
-    /** Takes back a copy that no publication names. */
-    void release(String source) throws IOException {
-        Files.deleteIfExists(locate(source));
-        Files.deleteIfExists(schema(source));
+    /** Whether the table has a copy here, of which every block passes its checksums. */
+    public boolean holds(TableId table) {
+        return TableCopy.isSound(copyOf(table), table);
     }
 
-    Path locate(String source) {
-        return files.resolve(source);
+    Path copyOf(TableId table) {
+        return files.resolve(table.hex() + ".table");
     }
 
-    /** The schema by which a source was read. A source that was imported before there were schemas has none. */
-    Path schema(String source) {
-        return files.resolve(UUID.nameUUIDFromBytes(source.getBytes(StandardCharsets.UTF_8)) + ".schema");
+    /** Returns once the copy is on disk, and has been read back. */
+    void keepCopy(TableId table, Path original) throws IOException {
+        Durable.copy(original, copyOf(table));
+        if (!holds(table)) {
+            throw new IOException(copyOf(table) + " did not read back as it was written");
+        }
+    }
+
+    /** Writes a table's copy and fingerprints from its rows. False, with nothing changed, if they give another table. */
+    public boolean keepRows(TableId table, RowSource rows, Secret keySecret) throws IOException {
+        TableDraft draft = new TableDraft(files.resolve("draft"));
+        try {
+            Files.deleteIfExists(draft.scratch());
+            if (!TableWriter.write(rows, draft, keySecret).equals(table)) {
+                return false;
+            }
+            Durable.move(draft.fingerprints(), fingerprints(table));
+            Durable.move(draft.table(), copyOf(table));
+            return true;
+        } finally {
+            Files.deleteIfExists(draft.table());
+            Files.deleteIfExists(draft.fingerprints());
+        }
     }
 
     Path fingerprints(TableId table) {
@@ -168,8 +196,8 @@ final class VersionArchive {
     void keepOnly(List<Publication.Part> parts) throws IOException {
         Set<Path> wanted = new HashSet<>();
         for (Publication.Part part : parts) {
-            wanted.add(locate(part.source()));
-            wanted.add(schema(part.source()));
+            wanted.add(copyOf(part.table()));
+            wanted.add(schema(part.schema()));
             wanted.add(fingerprints(part.table()));
         }
         history().forEach(part -> wanted.add(fingerprints(part.table())));

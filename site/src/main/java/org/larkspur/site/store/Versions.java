@@ -24,7 +24,7 @@ final class Versions {
         }
     }
 
-    /** A version that is served already keeps its pins, and takes the new sources. */
+    /** A version that is served already keeps its pins, and takes the new schemas. */
     synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace) {
         Served known = served.get(publication.version());
         Served next = known == null ? new Served(publication, snapshot, grace) : known;
@@ -38,6 +38,13 @@ final class Versions {
 
     synchronized List<Publication> publications() {
         return served.values().stream().map(version -> version.publication).toList();
+    }
+
+    List<Publication.Part> parts() {
+        return publications().stream()
+                .flatMap(version -> version.parts().stream())
+                .distinct()
+                .toList();
     }
 
     synchronized Pin pinCurrent() {

@@ -110,7 +110,7 @@ class PublishingTest {
     void aFewRowsCannotBeChangedByWayOfAThirdVersionEvenAfterARestart() throws Exception {
         try (SiteStore store = disks.open(all(1))) {
             store.publish(Map.of(LOANS, all(2)));
-            store.publish(disks.csv("third", "loans", 3));
+            store.publishAndReport(disks.csv("third", "loans", 3), DroppedRows.ALLOW);
         }
         try (SiteStore store = disks.open(all(3))) {
             var nearTheFirst = Map.of(LOANS, rows(LongStream.range(0, 200), key -> key == 7 ? 5 : 1));
@@ -230,11 +230,12 @@ class PublishingTest {
             disks.csv("next", "loans", 2);
             Path next = disks.csv("next", "margins", 1);
             Files.writeString(next.resolve("notes.txt"), "");
-            assertThat(store.publishAndReport(next).summary()).isEqualTo("""
-                    Not in the folder, and served as before: ages
-                    The same rows as before: labels
-                    Replaced: loans
-                    Added: margins
+            assertThat(store.publishAndReport(next, DroppedRows.REFUSE).summary())
+                    .isEqualTo("""
+                    Not in the folder, and served as before: ages (100 rows before, 100 now)
+                    The same rows as before: labels (100 rows before, 100 now)
+                    Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)
+                    Added: margins (0 rows before, 100 now)
                     Not read: notes.txt""");
         }
     }

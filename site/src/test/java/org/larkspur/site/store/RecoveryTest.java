@@ -9,11 +9,11 @@ import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,10 +111,9 @@ class RecoveryTest {
     }
 
     @Test
-    void anOldVersionWhoseSourceHasChangedIsGoneRatherThanWrong() throws Exception {
+    void anOldVersionWhoseCopiesAreBothLostIsGoneRatherThanWrong() throws Exception {
         DataVersion second = publishSecond();
-        disks.csv("source", "loans", 3);
-        Files.copy(source.resolve("loans.csv"), retainedLoans(0), StandardCopyOption.REPLACE_EXISTING);
+        flip(copyOfLoans(), 7);
         OrphanedFiles.delete(disks.state(), Set.of());
         try (SiteStore store = open(LONG_GRACE)) {
             assertThat(store.current().version()).isEqualTo(second);
@@ -143,7 +142,7 @@ class RecoveryTest {
     @Test
     void aRebuildThatGivesOtherRowsStopsByNameUntilThePublishedFileIsBack() throws Exception {
         disks.csv("source", "loans", 3);
-        Files.copy(source.resolve("loans.csv"), retainedLoans(0), StandardCopyOption.REPLACE_EXISTING);
+        flip(copyOfLoans(), 7);
         OrphanedFiles.delete(disks.state(), Set.of());
         List<Path> marks = disks.files(disks.marks());
         assertThatThrownBy(() -> open(LONG_GRACE))
@@ -158,40 +157,68 @@ class RecoveryTest {
     }
 
     @Test
-    void aFirstVersionThatAnEarlierReleaseLeftInSourceDirIsRebuiltOnlyFromTheSameRows() throws Exception {
-        leaveLoansInSourceDir();
+    void theArchiveHoldsNoSourceFileAndARebuildReadsNone() throws Exception {
+        assertThat(disks.files(disks.marks().resolve("archive")))
+                .allMatch(file -> file.toString().matches(".*\\.(table|rows|schema)"));
+        OrphanedFiles.delete(source, Set.of());
         OrphanedFiles.delete(disks.state(), Set.of());
         assertServesTheFirstVersion();
+    }
 
-        disks.csv("source", "loans", 3);
-        for (Path table : disks.files(disks.state())) {
-            flip(table, 7);
-        }
+    @Test
+    void aDamagedTableWithoutASoundCopyIsLeftAsItIs() throws Exception {
+        OrphanedFiles.delete(source, Set.of());
+        Path table = disks.state().resolve("tables").resolve(copyOfLoans().getFileName());
+        flip(copyOfLoans(), 7);
+        flip(table, 7);
         assertThatThrownBy(() -> open(LONG_GRACE)).hasMessageContaining("cannot be rebuilt");
-        TableId loans = new VersionArchive(disks.marks()).history().getFirst().table();
-        assertThat(disks.state().resolve("tables/" + loans.hex() + ".table")).isNotEmptyFile();
+        assertThat(table).isNotEmptyFile();
     }
 
-    @Test
-    void contentThatIsPublishedAgainRestsOnTheFilesThatWereNamedLast() throws Exception {
-        leaveLoansInSourceDir();
-        try (SiteStore store = open(Duration.ZERO);
-                Pin _ = store.pinCurrent()) {
-            store.publish(disks.csv("source", "loans", 2));
-            assertThat(store.publish(disks.csv("backup", "loans", 1))).isEqualTo(first);
-            store.upkeep(0);
+    /** In the cells, in the keys and in the footer. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 880, -20})
+    void aDamagedCopyInTheArchiveIsMendedWhileTheSiteRuns(int offset) throws Exception {
+        OrphanedFiles.delete(source, Set.of());
+        try (SiteStore store = open(Duration.ZERO)) {
+            flip(copyOfLoans(), offset);
+            store.upkeep(1);
+            store.upkeep(1);
         }
         OrphanedFiles.delete(disks.state(), Set.of());
         assertServesTheFirstVersion();
     }
 
     @Test
-    void aSoundTableIsNotEmptiedForAWrongSecret() throws Exception {
-        Files.writeString(retainedLoans(0), "damaged");
+    void lostCopiesAndFingerprintsAreMadeAgainFromTheStateDisk() throws Exception {
+        OrphanedFiles.delete(source, Set.of());
+        OrphanedFiles.delete(disks.marks().resolve("archive"), Set.of());
+        assertServesTheFirstVersion();
+        OrphanedFiles.delete(disks.state(), Set.of());
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void aPublicationWhoseTableCannotBeArchivedChangesNothing() throws Exception {
+        Path next = disks.csv("next", "loans", 2);
+        String table;
+        try (SiteStore other = SiteStore.open(new Disks(disks.root().resolve("other")).settings(Duration.ZERO), next)) {
+            table = ((StoredTable) other.current().tables().get(Disks.LOANS)).digest();
+        }
+        try (SiteStore store = open(Duration.ZERO)) {
+            Files.createDirectories(disks.marks().resolve("archive/." + table + ".table.draft/obstacle"));
+            assertThatThrownBy(() -> store.publish(next)).isInstanceOf(IOException.class);
+        }
+        assertServesTheFirstVersion();
+    }
+
+    @Test
+    void aSoundTableOutlastsAWrongSecretWithoutItsCopy() throws Exception {
+        Files.writeString(copyOfLoans(), "damaged");
         disks.csv("source", "loans", 3);
         StoreSettings settings = disks.settings(Duration.ZERO);
         Files.writeString(settings.keyDigestSecret().file(), "another consortium's secret");
-        assertThatThrownBy(() -> SiteStore.open(settings, source)).isInstanceOf(IOException.class);
+        SiteStore.open(settings, source).close();
         assertServesTheFirstVersion();
     }
 
@@ -204,33 +231,9 @@ class RecoveryTest {
         assertThat(disks.files(disks.root())).isEqualTo(files);
     }
 
-    /** That release took 7.0 for no level, as it misread endless dates, nanoseconds, bytes and wide decimals. */
-    @Test
-    void aTableThatAnEarlierReleaseMisreadIsRebuiltAsItWasPublished() throws Exception {
-        Path folder = Files.createDirectory(disks.root().resolve("codes"));
-        Files.writeString(folder.resolve("codes.schema.json"), """
-                {"columns": [{"name": "zip", "kind": "text", "levels": ["7", "(other)"]}]}""");
-        Files.writeString(folder.resolve("codes.rare.json"), "{\"zip\": [\"*\"]}");
-        Files.writeString(folder.resolve("codes.csv"), "zip\n" + "unlisted\n".repeat(100));
-        DataVersion published;
-        try (SiteStore store = open(Duration.ZERO)) {
-            published = store.publish(folder);
-        }
-        for (Path copy : disks.files(disks.marks())) {
-            if (copy.toString().endsWith("codes.csv")) {
-                Files.writeString(copy, Files.readString(copy).replace("unlisted", "7.0"));
-            }
-        }
-
-        OrphanedFiles.delete(disks.state(), Set.of());
-        try (SiteStore store = open(Duration.ZERO)) {
-            assertThat(store.current().version()).isEqualTo(published);
-        }
-    }
-
-    /** A dataset's name, and the name of the archive's copy of its file. */
+    /** A dataset's name, and the name of its schema. */
     @ParameterizedTest
-    @ValueSource(strings = {"\"loans\"", "-loans.csv"})
+    @ValueSource(strings = {"\"loans\"", "\"schema\" : \"..."})
     void aFlippedBitInTheListOfVersionsIsMendedFromTheHistory(String text) throws Exception {
         DataVersion second = publishSecond();
         damage("publications.json", text);
@@ -241,6 +244,9 @@ class RecoveryTest {
             assertThat(store.current().version()).isEqualTo(second);
             assertThat(store.current().tables()).containsKey(Disks.LOANS);
         }
+        VersionArchive archive = new VersionArchive(disks.marks());
+        assertThat(archive.publications().getLast().parts())
+                .allMatch(part -> Files.exists(archive.schema(part.schema())));
     }
 
     @Test
@@ -253,13 +259,19 @@ class RecoveryTest {
     private void damage(String name, String text) throws IOException {
         Path file = disks.marks().resolve(name);
         StringBuilder content = new StringBuilder(Files.readString(file));
-        content.setCharAt(content.lastIndexOf(text) + text.indexOf("loans") + 4, 'r');
+        int end = Pattern.compile(text)
+                .matcher(content)
+                .results()
+                .toList()
+                .getLast()
+                .end();
+        content.setCharAt(end - 2, 'r');
         Files.writeString(file, content);
     }
 
-    /** In the cells, in the footer, and in the footer's length. */
+    /** In the cells, in the keys, in the footer, and in the footer's length. */
     @ParameterizedTest
-    @ValueSource(ints = {7, 880, -6})
+    @ValueSource(ints = {7, 880, 1680, -6})
     void aFlippedBitIsHealedAtStart(int offset) throws Exception {
         for (Path table : disks.files(disks.state())) {
             flip(table, offset);
@@ -296,24 +308,13 @@ class RecoveryTest {
         assertServesTheFirstVersion();
     }
 
-    private Path retainedLoans(int version) throws IOException {
+    private Path copyOfLoans() throws IOException {
         VersionArchive archive = new VersionArchive(disks.marks());
-        return archive.locate(archive.publications()
-                .get(version)
+        return archive.copyOf(archive.publications()
+                .getFirst()
                 .part(Disks.LOANS)
                 .orElseThrow()
-                .source());
-    }
-
-    /** As releases did that kept no copy of the first version. */
-    private void leaveLoansInSourceDir() throws IOException {
-        for (String name : List.of("publications.json", "history.json")) {
-            Path list = disks.marks().resolve(name);
-            Files.writeString(
-                    list,
-                    Files.readString(list)
-                            .replaceFirst("\"[^\"]*loans\\.csv\"", "\"" + source.resolve("loans.csv") + "\""));
-        }
+                .table());
     }
 
     private SiteStore open(Duration grace) throws IOException {

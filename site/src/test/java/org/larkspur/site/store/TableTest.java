@@ -12,14 +12,12 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Checksum;
@@ -115,43 +113,6 @@ class TableTest {
         }
     }
 
-    @Test
-    void aTableOfAnEarlierReleaseGetsTheRestOfItsMeanKey() throws Exception {
-        long first = 9_000_000_000_000_000_200L;
-        Holding fresh = holding("north", LongStream.range(first, first + 200));
-        try (Stream<Path> files = Files.walk(root)) {
-            for (Path file :
-                    files.filter(path -> path.toString().endsWith(".table")).toList()) {
-                dropMeanKeyRest(file);
-            }
-        }
-
-        Holding upgraded = holding("north", LongStream.range(first, first + 200));
-
-        assertThat(upgraded.meanKeyRest()).isNotZero().isEqualTo(fresh.meanKeyRest());
-    }
-
-    private static void dropMeanKeyRest(Path table) throws IOException {
-        Footer now;
-        try (FileChannel file = FileChannel.open(table)) {
-            now = Footer.of(file).orElseThrow();
-        }
-        Footer old = new Footer(
-                now.id(),
-                now.schema(),
-                now.rows(),
-                now.meanKey(),
-                0,
-                now.keys(),
-                now.secretMark(),
-                now.statistics(),
-                now.checksums());
-        long cells = now.rows() * now.rowBytes();
-        try (FileChannel file = FileChannel.open(table, StandardOpenOption.WRITE)) {
-            file.truncate(cells).write(old.encode(), cells);
-        }
-    }
-
     /** A mapped page past the file's end raises the same signal as one that the disk cannot read. */
     @Test
     void aPageThatCannotBeReadMarksItsTableAndCrashesNothing() throws IOException {
@@ -181,7 +142,7 @@ class TableTest {
         assertThatThrownBy(() -> holding("none", LongStream.empty())).hasMessageContaining("loans: it has no rows");
     }
 
-    /** The file is sparse, so its 24 GB cost no disk. */
+    /** The file is sparse, so its 48 GB cost no disk. */
     @Test
     void rowsAndOffsetsBeyondTheLargestInt() throws IOException {
         long rows = 3_000_000_001L;
@@ -199,12 +160,13 @@ class TableTest {
                 KeyDigest.EMPTY,
                 0,
                 statistics,
-                checksums);
+                checksums,
+                new int[checksums.length]);
         Path path = root.resolve("large");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {
             file.write(lastBlock, rows * 8 - lastBlock.capacity());
-            file.write(footer.encode(), rows * 8);
+            file.write(footer.encode(), rows * 16);
         }
         try (TableFile file = TableFile.map(path).orElseThrow()) {
             Table table = new MappedTable(new SiteId("s"), LOANS, file);

@@ -1,0 +1,59 @@
+package org.larkspur.site.migration;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.StoreSettings;
+import org.larkspur.site.store.VersionArchive;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the steps that a store has not yet taken. A new format adds a step to the list. A step only adds files until it
+ * writes its format into the list of versions and the history, and must be able to run again after a kill at any point.
+ */
+public final class StoreMigration {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreMigration.class);
+
+    /** Formats 1 to 3 do not state themselves, and one step takes them all. */
+    private static final int UNSTATED = 3;
+
+    private static final List<Step> STEPS =
+            List.of(new Step(4, (settings, sourceDir) -> new TablesIntoArchive(settings, sourceDir).run()));
+
+    private record Step(int reaches, Action action) {}
+
+    private interface Action {
+        void run(StoreSettings settings, Path sourceDir) throws IOException;
+    }
+
+    private StoreMigration() {}
+
+    /** Does nothing to a store that is new, or up to date. */
+    public static void run(StoreSettings settings, Path sourceDir) throws IOException {
+        Path list = settings.archiveFolder().resolve(VersionArchive.INDEX);
+        if (Files.notExists(list)) {
+            return;
+        }
+        Path history = list.resolveSibling(VersionArchive.HISTORY);
+        int listed = formatOf(list);
+        if (listed > VersionArchive.FORMAT) {
+            throw new IOException("%s has format %d, and this release knows none beyond %d. Start the later release"
+                    .formatted(list, listed, VersionArchive.FORMAT));
+        }
+        int format = Files.notExists(history) ? listed : Math.min(listed, formatOf(history));
+        for (Step step : STEPS) {
+            if (format < step.reaches()) {
+                LOG.info("Bringing the store to format {}", step.reaches());
+                step.action().run(settings, sourceDir);
+            }
+        }
+    }
+
+    static int formatOf(Path file) throws IOException {
+        return JsonFile.read(file, ObjectNode.class).path("format").asInt(UNSTATED);
+    }
+}
