@@ -1,0 +1,209 @@
+package org.larkspur.site.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+import org.larkspur.site.store.Table;
+
+/** On stores that the releases themselves wrote: see {@code WriteOldStore.java} among the resources. */
+class StoreMigrationTest {
+    private static final DatasetName LOANS = new DatasetName("loans");
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aSoundStoreNeedsNoSourceFileAndThenOutlastsItsStateDisk(int format) throws IOException {
+        unpack(format);
+        delete("source/.*|marks/.*\\.(csv|parquet)");
+        assertServesBothVersions();
+
+        delete("state/.*");
+        assertServesBothVersions();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aLostStoreIsImportedAsItsReleaseReadIt(int format) throws IOException {
+        unpack(format);
+        delete("state/.*");
+        if (format == 3) {
+            delete("source/.*");
+        } else {
+            moveFirstLoansToTheirOwner();
+        }
+        assertServesBothVersions();
+        assertThat(files("marks/.*\\.(csv|parquet)")).isEmpty();
+    }
+
+    @Test
+    void damagedTablesAndKeysAreNotBelieved() throws IOException {
+        unpack(3);
+        for (Path file : files("state/.*\\.table|marks/.*/[0-7].*\\.rows")) {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[7] ^= 1;
+            Files.write(file, bytes);
+        }
+        assertServesBothVersions();
+    }
+
+    @Test
+    void aStoreThatNothingGivesIsLeftAsItWasUntilTheFileIsBack() throws IOException {
+        unpack(2);
+        delete("state/.*");
+        Path homes = root.resolve("source/homes.csv");
+        String published = Files.readString(homes);
+        String list = Files.readString(root.resolve("marks/publications.json"));
+        Files.writeString(homes, published.replace("rent", "own"));
+
+        assertThatThrownBy(this::open).hasMessageContainingAll("cannot be rebuilt", "'homes'", "source_dir");
+        assertThat(root.resolve("marks/publications.json")).hasContent(list);
+
+        Files.writeString(homes, published);
+        open().close();
+    }
+
+    /** A folder in the place of a draft stops the migration at that write, as a kill would. */
+    @ParameterizedTest
+    @ValueSource(strings = {"archive/draft.rows", ".publications.json.draft", ".history.json.draft"})
+    void aMigrationThatWasStoppedGoesOn(String draft) throws IOException {
+        unpack(3);
+        Path obstacle =
+                Files.createDirectories(root.resolve("marks").resolve(draft).resolve("obstacle"));
+        assertThatThrownBy(this::open).isInstanceOf(IOException.class);
+        Files.delete(obstacle);
+        Files.delete(obstacle.getParent());
+        Files.writeString(obstacle.getParent(), "half written");
+
+        assertServesBothVersions();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"homes\"", "-homes.csv", "\"hex\" : \".."})
+    void aDamagedListIsMendedAndTheSchemasAndTheHistoryHoldForTheNextVersion(String text) throws IOException {
+        unpack(3);
+        delete("state/.*");
+        Path list = root.resolve("marks/publications.json");
+        Files.writeString(
+                list,
+                Files.readString(list).replaceFirst("(?s)(.*" + text.substring(0, text.length() - 2) + ").", "$1x"));
+        Path next = Files.createDirectory(root.resolve("next"));
+        String homes = Files.readString(root.resolve("source/homes.csv"));
+        delete("source/.*");
+        try (SiteStore store = open()) {
+            assertThat(store.current().version()).isEqualTo(versions().getLast());
+
+            Files.writeString(next.resolve("homes.csv"), homes.replaceFirst("rent", "own"));
+            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining("TOO_FEW_ROWS");
+            Files.writeString(next.resolve("homes.csv"), homes + "own,secret,2020-01-31,true,1\n".repeat(60));
+            store.publish(next);
+            assertThat(store.current()
+                            .tables()
+                            .get(new DatasetName("homes"))
+                            .holding()
+                            .schema()
+                            .names())
+                    .containsExactly("home", "issued", "paid", "amount");
+        }
+        assertThat(SiteStore.tablesPublished(root.resolve("marks"))).isEqualTo(6);
+    }
+
+    @Test
+    void aStoreOfALaterReleaseIsNotTouched() throws IOException {
+        unpack(3);
+        Files.writeString(root.resolve("marks/publications.json"), "{\"format\": 99}");
+        assertThatThrownBy(this::open).hasMessageContaining("has format 99");
+    }
+
+    /** A version's name is a hash of every cell, key and level, which the store checks as it writes each table. */
+    private void assertServesBothVersions() throws IOException {
+        try (SiteStore store = open()) {
+            assertThat(store.current().version()).isEqualTo(versions().getLast());
+            Table now = store.current().tables().get(LOANS);
+            assertThat(now.rows()).isEqualTo(200);
+            assertThat(now.holding().meanKeyRest())
+                    .as("formats 1 and 2 did not store it")
+                    .isNotZero();
+
+            Table before = store.pin(versions().getFirst())
+                    .orElseThrow()
+                    .snapshot()
+                    .tables()
+                    .get(LOANS);
+            assertThat(before.rows()).isEqualTo(1100);
+            assertThat(before.block(1).get(ValueLayout.JAVA_DOUBLE, 0)).isEqualTo((1099 - 1024) % 7 / 4.0);
+        }
+    }
+
+    /** Formats 1 and 2 name the first version's files by their absolute paths. */
+    private void moveFirstLoansToTheirOwner() throws IOException {
+        Path list = root.resolve("marks/publications.json");
+        Path owned = Files.move(root.resolve("source/loans.csv"), root.resolve("loans.csv"));
+        Files.writeString(list, Files.readString(list).replaceAll("\"/[^\"]*/loans.csv\"", "\"" + owned + "\""));
+    }
+
+    private SiteStore open() throws IOException {
+        StoreSettings settings = new StoreSettings(
+                new SiteId("lender-01"),
+                root.resolve("state"),
+                root.resolve("marks"),
+                new Secret(root.resolve("shared.key")),
+                new Secret(root.resolve("own.key")),
+                () -> 50,
+                Duration.ofHours(1));
+        StoreMigration.run(settings, root.resolve("source"));
+        return SiteStore.open(settings, root.resolve("source"));
+    }
+
+    private List<DataVersion> versions() throws IOException {
+        return Files.readAllLines(root.resolve("versions.txt")).stream()
+                .map(DataVersion::new)
+                .toList();
+    }
+
+    private void unpack(int format) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("format-" + format + ".zip"))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (entry.isDirectory()) {
+                    Files.createDirectories(root.resolve(entry.getName()));
+                } else {
+                    Files.copy(zip, root.resolve(entry.getName()));
+                }
+            }
+        }
+    }
+
+    private List<Path> files(String pattern) throws IOException {
+        try (Stream<Path> all = Files.walk(root)) {
+            return all.filter(file -> Files.isRegularFile(file)
+                            && root.relativize(file).toString().matches(pattern))
+                    .toList();
+        }
+    }
+
+    private void delete(String pattern) throws IOException {
+        for (Path file : files(pattern)) {
+            Files.delete(file);
+        }
+    }
+}

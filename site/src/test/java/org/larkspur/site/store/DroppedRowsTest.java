@@ -1,0 +1,82 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DroppedRowsTest {
+    @TempDir
+    Path root;
+
+    /** The month's new rows alone, other keys, a longer file that lacks the oldest rows, and a file without keys. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            key | 1000 | 1060 | 1,000 rows before, 60 now: 1,000 dropped, 60 added
+            key | 1000 | 2000 | 1,000 rows before, 1,000 now: 1,000 dropped, 1,000 added
+            key | 101  | 1500 | 1,000 rows before, 1,399 now: 101 dropped, 500 added
+            n   | 0    | 899  | 1,000 rows before, 899 now: 101 dropped, 0 added
+            """)
+    void droppingOverATenthNeedsTheFlag(String first, int from, int to, String counts) throws IOException {
+        try (SiteStore store = open(loans(first + ",a", 0, 1000, "1"))) {
+            Snapshot before = store.current();
+            Path next = loans(first + ",a", from, to, "2");
+            List<Path> files = new Disks(root).files(root);
+
+            assertThatThrownBy(() -> store.publish(next))
+                    .hasMessageContainingAll("'loans'", counts, "--allow-dropped-rows");
+            assertThat(store.current()).isSameAs(before);
+            assertThat(new Disks(root).files(root)).isEqualTo(files);
+
+            assertThat(store.publishAndReport(next, DroppedRows.ALLOW).summary())
+                    .isEqualTo("Replaced: loans (" + counts + ")");
+        }
+    }
+
+    @Test
+    void aTenthMayGoAndLostColumnsAreNamed() throws IOException {
+        try (SiteStore store = open(loans("key,a,b,c", 0, 1000, "1,1,1"))) {
+            assertThat(store.publishAndReport(loans("key,a,b", 100, 1000, "2,"), DroppedRows.REFUSE)
+                            .summary())
+                    .isEqualTo("""
+                            Replaced: loans (1,000 rows before, 900 now: 100 dropped, 0 added)
+                              Warning: column 'b' is missing or infinite in 900 rows, and was in 0
+                              Warning: column 'c' is gone""");
+        }
+    }
+
+    @Test
+    void neitherAnEmptyFileNorARestartOnAShorterOneDropsRows() throws IOException {
+        try (SiteStore store = open(loans("key,a", 0, 1000, "1"))) {
+            assertThatThrownBy(() -> store.publishAndReport(loans("key,a", 0, 0, ""), DroppedRows.ALLOW))
+                    .hasMessageContaining("it has no rows");
+        }
+        try (SiteStore store = open(loans("key,a", 0, 60, "1"))) {
+            assertThat(store.current().tables().get(Disks.LOANS).rows()).isEqualTo(1000);
+        }
+    }
+
+    private SiteStore open(Path folder) throws IOException {
+        return SiteStore.open(new Disks(root).settings(Duration.ZERO), folder);
+    }
+
+    private Path loans(String header, int from, int to, String cells) throws IOException {
+        Path folder = Files.createDirectories(root.resolve("export"));
+        Files.writeString(
+                folder.resolve("loans.csv"),
+                IntStream.range(from, to)
+                        .mapToObj(key -> key + "," + cells + "\n")
+                        .collect(Collectors.joining("", header + "\n", "")));
+        return folder;
+    }
+}
