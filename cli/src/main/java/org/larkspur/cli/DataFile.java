@@ -8,18 +8,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.source.Format;
 import org.larkspur.site.source.SchemaDraft;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.source.StrayFiles;
 
-/** One site's part of one dataset: {@code DATA/<site>/<dataset>.parquet} or {@code .csv}. */
+/** One site's part of one dataset: a file such as {@code DATA/<site>/<dataset>.parquet}, or a folder of parts. */
 public record DataFile(String site, String dataset, Path path) {
     public static List<DataFile> inSiteFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
@@ -45,13 +47,43 @@ public record DataFile(String site, String dataset, Path path) {
         if (files.isEmpty()) {
             throw new CommandFailure(data + " holds no sites: the files belong in <site>/<dataset>.parquet or .csv");
         }
+        requireNoSiteLeftOut(files);
         StrayFiles.requireNoMisnamedSchema(
                 data,
-                files.stream().map(file -> new DatasetName(file.dataset)).collect(Collectors.toSet()),
+                datasetsOf(files),
                 files.stream()
                         .allMatch(file -> SchemaFile.isIn(data, file.dataset)
                                 || SchemaFile.isIn(file.path.getParent(), file.dataset)));
         return files;
+    }
+
+    /** A site that seems to have meant another's dataset must not be taken to lack it, since jobs would run without its rows. */
+    private static void requireNoSiteLeftOut(List<DataFile> files) throws IOException {
+        Map<String, DataFile> spellings = new HashMap<>();
+        for (DataFile file : files) {
+            DataFile first = spellings.computeIfAbsent(file.dataset.toLowerCase(Locale.ROOT), _ -> file);
+            if (!first.dataset.equals(file.dataset) && !first.site.equals(file.site)) {
+                throw new CommandFailure(file.path + ": its name differs from that of " + first.path
+                        + " only by case, so they would be two datasets. Rename one");
+            }
+        }
+        for (List<DataFile> own :
+                files.stream().collect(Collectors.groupingBy(DataFile::site)).values()) {
+            StrayFiles.in(own.getFirst().path.getParent(), datasetsOf(own), datasetsOf(files));
+        }
+    }
+
+    private static Set<DatasetName> datasetsOf(List<DataFile> files) {
+        return files.stream().map(file -> new DatasetName(file.dataset)).collect(Collectors.toSet());
+    }
+
+    /** Of all its parts. */
+    public long bytes() throws IOException {
+        long bytes = 0;
+        for (Path part : SourceFiles.partsOf(path)) {
+            bytes += Files.size(part);
+        }
+        return bytes;
     }
 
     /**
@@ -72,29 +104,40 @@ public record DataFile(String site, String dataset, Path path) {
                     .flatMap(file -> schemas.get(file).skip().stream())
                     .distinct()
                     .toList();
-            Map<Path, SchemaFile> drafts =
-                    SchemaDraft.of(files.stream().map(DataFile::path).toList(), skip, SitePolicy.LEAST_THRESHOLD);
+            Map<Path, Format> given = files.stream()
+                    .collect(Collectors.toMap(
+                            DataFile::path, file -> schemas.get(file).format()));
+            Map<Path, SchemaFile> drafts = SchemaDraft.of(
+                    files.stream().map(DataFile::path).toList(), skip, given::get, SitePolicy.LEAST_THRESHOLD);
+            schemas.replaceAll(
+                    (file, own) -> own.withFormat(drafts.get(file.path).format()));
             SchemaFile draft = drafts.get(files.getFirst().path);
-            if (!skip.isEmpty() || isNeeded(draft, files)) {
+            if (!skip.isEmpty() || isNeeded(draft, schemas)) {
                 schemas.replaceAll((file, _) -> drafts.get(file.path));
                 owner.printf(
                         "Drafted a schema for %1$s. If it is wrong, put a %1$s.schema.json beside the files.%n%2$s%n",
                         files.getFirst().dataset, draft.summary());
-                owner.flush();
             }
+            for (DataFile file : files) {
+                String found = schemas.get(file).format().summary();
+                if (!found.isEmpty()) {
+                    owner.println("Reading " + file.path + " with " + found + ".");
+                }
+            }
+            owner.flush();
         }
         return schemas;
     }
 
-    private static boolean isNeeded(SchemaFile draft, List<DataFile> files) throws IOException {
+    private static boolean isNeeded(SchemaFile draft, Map<DataFile, SchemaFile> schemas) throws IOException {
         Set<List<String>> orders = new HashSet<>();
-        for (DataFile file : files) {
-            orders.add(SourceFiles.open(file.path, SchemaFile.NONE).columns());
+        for (Map.Entry<DataFile, SchemaFile> file : schemas.entrySet()) {
+            orders.add(SourceFiles.open(file.getKey().path, file.getValue()).columns());
         }
         return draft.columns().stream().anyMatch(column -> column.kind() != Column.Kind.NUMBER)
                 || (orders.size() > 1
                         && orders.stream()
                                 .allMatch(
-                                        order -> order.size() == draft.columns().size()));
+                                        order -> order.size() >= draft.columns().size()));
     }
 }

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.larkspur.cli.DataFile;
+import org.larkspur.site.source.SourceFiles;
 
 /** A site's {@code source_dir}: the files that it first imports, beside their schemas. The site copies them from there. */
 final class RetainedSources {
@@ -19,11 +20,14 @@ final class RetainedSources {
 
     /** A second link costs no space. Across file systems it has to be a copy. */
     static void keep(DataFile file, Path folder) throws IOException {
-        Path kept = Files.createDirectories(folder).resolve(file.path().getFileName());
-        try {
-            Files.createLink(kept, file.path().toRealPath());
-        } catch (IOException | UnsupportedOperationException otherFileSystem) {
-            Files.copy(file.path(), kept);
+        for (Path part : SourceFiles.partsOf(file.path())) {
+            Path kept = folder.resolve(file.path().getParent().relativize(part));
+            Files.createDirectories(kept.getParent());
+            try {
+                Files.createLink(kept, part.toRealPath());
+            } catch (IOException | UnsupportedOperationException otherFileSystem) {
+                Files.copy(part, kept);
+            }
         }
     }
 
@@ -47,12 +51,12 @@ final class RetainedSources {
     static SortedMap<String, Double> shares(List<DataFile> files) throws IOException {
         Map<String, Long> datasets = new HashMap<>();
         for (DataFile file : files) {
-            datasets.merge(file.dataset(), Files.size(file.path()), Long::sum);
+            datasets.merge(file.dataset(), file.bytes(), Long::sum);
         }
         double largest = Math.max(1, Collections.max(datasets.values()));
         SortedMap<String, Double> shares = new TreeMap<>();
         for (DataFile file : files) {
-            shares.merge(file.site(), Files.size(file.path()) / largest, Math::max);
+            shares.merge(file.site(), file.bytes() / largest, Math::max);
         }
         return shares;
     }

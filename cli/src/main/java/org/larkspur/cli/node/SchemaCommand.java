@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
 public final class SchemaCommand extends Subcommand {
     @Parameters(
             paramLabel = "FILE",
-            description = "The site's own <dataset>.parquet or .csv. The draft is put beside it.")
+            description =
+                    "The site's own <dataset>.parquet or .csv, or its folder of parts. The draft is put beside it.")
     private Path file;
 
     @Option(names = "--threshold", paramLabel = "N", description = "A level with fewer rows is not named. Default: 50.")
@@ -31,21 +32,26 @@ public final class SchemaCommand extends Subcommand {
     @Override
     protected void run() throws IOException {
         Path folder = file.toAbsolutePath().getParent();
-        String dataset = file.getFileName().toString().replaceFirst("\\.[^.]*$", "");
+        String dataset = SourceFiles.nameOf(file);
         SchemaFile own = SchemaFile.in(folder, dataset, SchemaFile.NONE);
         if (!own.columns().isEmpty() || !own.rare().isEmpty()) {
             throw new CommandFailure(
                     folder + " already has a schema of " + dataset + ", or its rare values; move it away first");
         }
-        SchemaFile draft = SchemaDraft.of(List.of(file), own.skip(), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
+        SchemaFile draft = SchemaDraft.of(
+                        List.of(file), own.skip(), _ -> own.format(), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
                 .get(file);
         List<Path> written = draft.saveIn(folder, dataset);
 
         out().println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");
         out().println(draft.summary());
-        written.stream()
-                .skip(1)
-                .forEach(rare -> out().println("Wrote " + rare + ". Do not share it: it names the rare values."));
+        if (!draft.rare().isEmpty()) {
+            out().println("Wrote " + written.get(1) + ". Do not share it: it names the rare values.");
+        }
+        if (!draft.format().equals(own.format())) {
+            out().println("Wrote " + written.getLast() + ", which is this site's own: "
+                    + draft.format().summary() + ".");
+        }
         try {
             SourceFiles.open(file, draft).sendTo((_, _, _) -> {});
         } catch (ImportException misfit) {

@@ -1,38 +1,38 @@
 package org.larkspur.site.source;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import java.io.CharConversionException;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 
-/** A CSV file with a header line. */
+/** A file of delimited text with a header line. Each line below it is a row, or is known to be none, or stops the import. */
 final class CsvReader extends FormatReader {
-    private static final CsvFactory CSV =
-            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
+    /** What a database's command line adds: (200 rows affected), (200 rows) or 200 rows selected. */
+    private static final Pattern ROW_COUNT =
+            Pattern.compile("(?=\\(|.* selected)\\(?(\\d{1,18}) row(?:s|\\(s\\))?(?: affected| selected)?[.)]");
+
+    /** The whole numbers that a float is sure to have held exactly. */
+    private static final BigDecimal EXACT_FLOATS = BigDecimal.valueOf(1L << 53);
 
     private final Path file;
+    private final CsvLayout layout;
     private final List<String> header;
 
-    CsvReader(Path file) throws IOException {
+    CsvReader(Path file, Format given, ColumnNames names) throws IOException {
         this.file = file;
-        try (CsvParser parser = CSV.createParser(file.toFile())) {
-            this.header = new ArrayList<>();
-            do {
-                if (!next(parser, header)) {
-                    throw new ImportException("it is empty");
-                }
-            } while (isBlank(header));
-            if (header.size() == 1 && header.getFirst().matches(".*[;\\t|].*")) {
-                throw new ImportException("its columns are not separated by commas");
-            }
-        } catch (JsonProcessingException | CharConversionException e) {
-            throw new ImportException("its first line is not CSV in UTF-8");
+        this.layout = CsvLayout.of(file, given, names);
+        this.header = names.match(layout.header());
+        if (header.size() == 1 && given.separator() != null && header.getFirst().matches(".*[,;\\t|].*")) {
+            throw new ImportException("its cells are not separated by '%s', as before. If that has changed, %s"
+                    .formatted(given.separator(), Format.advice("separator", "the new one")));
         }
     }
 
@@ -42,72 +42,222 @@ final class CsvReader extends FormatReader {
     }
 
     @Override
+    Format format() {
+        return layout.format();
+    }
+
+    @Override
+    boolean hasTitle() {
+        return layout.titled();
+    }
+
+    @Override
+    boolean hasNulls() {
+        return false;
+    }
+
+    @Override
     Column.Kind storedKind(String column) {
         return Column.Kind.TEXT;
     }
 
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
-        int[] positions =
-                fields.stream().map(Field::name).mapToInt(header::indexOf).toArray();
-        int keyAt = header.indexOf(RowSource.KEY);
-        double[] cells = new double[fields.size()];
-        List<String> texts = new ArrayList<>();
-        long line = 1;
-        try (CsvParser parser = CSV.createParser(file.toFile())) {
-            for (long row = -1; next(parser, texts); line += linesOf(texts)) {
-                // In a file of one column, an empty line is a missing cell.
-                if ((isBlank(texts) && (row < 0 || header.size() > 1)) || row++ < 0) {
-                    continue;
+        new Pass(fields, sink).run();
+    }
+
+    /** One reading of the file. It sends each row once it has seen the next, since the last may be a line of totals. */
+    private final class Pass {
+        private final List<Field> fields;
+        private final RowSource.Sink sink;
+        private final int[] positions;
+        private final int[] unnamed;
+        private final int keyAt = header.indexOf(RowSource.KEY);
+        private final double[] cells;
+        private final Totals totals;
+        private long rows;
+        private long statedRows = -1;
+        private boolean sawLoneCell;
+
+        Pass(List<Field> fields, RowSource.Sink sink) {
+            this.fields = fields;
+            this.sink = sink;
+            this.positions =
+                    fields.stream().map(Field::name).mapToInt(header::indexOf).toArray();
+            this.unnamed = IntStream.range(1, header.size())
+                    .filter(at -> header.get(at).isBlank())
+                    .toArray();
+            this.cells = new double[fields.size()];
+            this.totals = new Totals(fields);
+        }
+
+        void run() throws IOException {
+            List<String> texts = new ArrayList<>();
+            List<String> held = new ArrayList<>();
+            long line = layout.linesAbove() + 1;
+            long heldLine = 0;
+            try (BufferedReader text = TextFile.open(file, format());
+                    CsvParser parser = TextFile.parser(text, format())) {
+                for (int above = 0; above < layout.linesAbove(); above++) {
+                    text.readLine();
                 }
-                requireWidth(texts.size(), line);
-                for (int i = 0; i < cells.length; i++) {
-                    cells[i] = decode(fields.get(i), texts.get(positions[i]), "line", line);
+                TextFile.next(parser, texts);
+                requireNoSwallowedRows(texts, line);
+                line += linesOf(texts);
+                for (long lines; TextFile.next(parser, texts); line += lines) {
+                    lines = linesOf(texts);
+                    if (lines > 1) {
+                        requireNoSwallowedRows(texts, line);
+                    }
+                    if (isRow(texts, heldLine == 0)) {
+                        if (heldLine > 0) {
+                            send(held, heldLine, false);
+                        }
+                        List<String> spare = held;
+                        held = texts;
+                        texts = spare;
+                        heldLine = line;
+                    }
                 }
-                sink.accept(keyAt < 0 ? RowSource.FIRST_ROW_NUMBER + row - 1 : key(texts.get(keyAt), line), cells, 0);
+            } catch (IOException e) {
+                throw TextFile.explained(e, format(), line);
             }
-        } catch (JsonProcessingException | CharConversionException e) {
-            throw new ImportException("it is not CSV in UTF-8 at or after line " + line);
+            if (heldLine > 0) {
+                send(held, heldLine, true);
+            }
+            totals.requireNone(rows);
+            if (statedRows >= 0 && statedRows != rows) {
+                throw new ImportException(
+                        "its last lines say that it has %d rows, but it has %d".formatted(statedRows, rows));
+            }
         }
-    }
 
-    private static boolean next(CsvParser parser, List<String> texts) throws IOException {
-        texts.clear();
-        boolean found = parser.nextToken() == JsonToken.START_ARRAY;
-        while (found && parser.nextToken() == JsonToken.VALUE_STRING) {
-            texts.add(parser.getText());
+        /** In a file of one column, an empty line is a missing cell. */
+        private boolean isRow(List<String> texts, boolean first) {
+            String lead = texts.getFirst();
+            if (lead.isBlank()) {
+                return header.size() == 1 ? statedRows < 0 : CsvLayout.filled(texts) > 0;
+            } else if (texts.size() == 1 || texts.get(1).isEmpty()) {
+                Matcher count = lead.contains(" row") ? ROW_COUNT.matcher(lead) : null;
+                if (count != null && count.matches() && CsvLayout.filled(texts) == 1) {
+                    statedRows = Long.parseLong(count.group(1));
+                    return false;
+                } else if (statedRows >= 0 && lead.startsWith("Completion time:")) {
+                    return false;
+                }
+            }
+            return !(first && lead.startsWith("--") && texts.stream().allMatch(text -> text.matches("-+")));
         }
-        return found;
-    }
 
-    private static boolean isBlank(List<String> texts) {
-        return texts.size() == 1 && texts.getFirst().isEmpty();
+        private void send(List<String> texts, long line, boolean last) throws IOException {
+            requireWidth(texts, line);
+            Optional<String> label = Totals.labelOf(texts);
+            if (label.isPresent() && totals.passesOver(label.get(), numbersOf(texts), line, last)) {
+                return;
+            }
+            requireNoNote(texts, line, last);
+            for (int i = 0; i < cells.length; i++) {
+                cells[i] = decode(fields.get(i), texts.get(positions[i]), "line", line);
+            }
+            totals.add(cells, line);
+            sink.accept(keyAt < 0 ? RowSource.FIRST_ROW_NUMBER + rows : key(texts.get(keyAt), line), cells, 0);
+            rows++;
+        }
+
+        private double[] numbersOf(List<String> texts) {
+            for (int i = 0; i < cells.length; i++) {
+                try {
+                    Field field = fields.get(i);
+                    cells[i] = field.kind() == Column.Kind.NUMBER
+                            ? field.decoder().decode(texts.get(positions[i]).strip())
+                            : Double.NaN;
+                } catch (BadCell _) {
+                    cells[i] = Double.NaN;
+                }
+            }
+            return cells;
+        }
+
+        /** A spreadsheet pads a note under the table to the width of a row. */
+        private void requireNoNote(List<String> texts, long line, boolean last) throws ImportException {
+            if (texts.size() > 2
+                    && texts.get(1).isEmpty()
+                    && texts.getLast().isEmpty()
+                    && CsvLayout.filled(texts) == 1) {
+                boolean words = texts.getFirst().matches("(?s).*\\p{L}:? .*");
+                if (last && words && !sawLoneCell) {
+                    throw new ImportException("line " + line + " looks like a note under the table. Delete it");
+                }
+                sawLoneCell |= !texts.getFirst().contains(":");
+            }
+        }
+
+        private void requireWidth(List<String> texts, long line) throws ImportException {
+            if (texts.size() > header.size()) {
+                throw new ImportException("line " + line + " goes on past the last column, '" + header.getLast() + "'");
+            } else if (texts.size() < header.size()) {
+                throw new ImportException("line " + line + " ends before column '" + header.get(texts.size()) + "'");
+            }
+            for (int at : unnamed) {
+                if (!texts.get(at).isBlank()) {
+                    throw new ImportException("column " + (at + 1) + " has no name, but has a value in line " + line);
+                }
+            }
+        }
     }
 
     /** A quoted field may hold line breaks. */
-    private static long linesOf(List<String> texts) {
+    static long linesOf(List<String> texts) {
         long lines = 1;
         for (String text : texts) {
-            for (int at = text.indexOf('\n'); at >= 0; at = text.indexOf('\n', at + 1)) {
+            char end = text.indexOf('\n') < 0 ? '\r' : '\n';
+            for (int at = text.indexOf(end); at >= 0; at = text.indexOf(end, at + 1)) {
                 lines++;
             }
         }
         return lines;
     }
 
-    private void requireWidth(int width, long line) throws ImportException {
-        if (width > header.size()) {
-            throw new ImportException("line " + line + " goes on past the last column, '" + header.getLast() + "'");
-        } else if (width < header.size()) {
-            throw new ImportException("line " + line + " ends before column '" + header.get(width) + "'");
+    /** Two stray quotes make one cell of all that lies between them. Its lines then have the separators of whole rows. */
+    private void requireNoSwallowedRows(List<String> texts, long line) throws ImportException {
+        char separator = format().separator() == null ? ',' : format().separator();
+        for (int column = 0; column < texts.size() && !Boolean.TRUE.equals(format().multiline()); column++) {
+            List<String> lines = texts.get(column).lines().toList();
+            int likeRows = 0;
+            for (int at = 0; at < lines.size(); at++) {
+                int outside = (at == 0 ? column : 0) + (at == lines.size() - 1 ? texts.size() - 1 - column : 0);
+                long inside =
+                        lines.get(at).chars().filter(next -> next == separator).count();
+                likeRows += outside + inside == header.size() - 1 ? 1 : 0;
+            }
+            if (lines.size() > 1 && 2 * likeRows > lines.size()) {
+                throw new ImportException(
+                        "a quote in line %d makes one cell of what look like %d rows. Correct it or, if that is meant, %s"
+                                .formatted(line, lines.size(), Format.advice("multiline", "true")));
+            }
         }
     }
 
     private static long key(String text, long line) throws ImportException {
         try {
             return Long.parseLong(text);
-        } catch (NumberFormatException e) {
-            throw new ImportException("column 'key' is not a 64-bit integer in line " + line);
+        } catch (NumberFormatException _) {
+            return WrittenNumber.of(Spelling.of(text))
+                    .flatMap(CsvReader::wholeKey)
+                    .orElseThrow(() -> new ImportException("column 'key' is not a 64-bit integer in line " + line));
         }
+    }
+
+    /** R writes 1e+05, and pandas 99900.0. A spreadsheet's 1.23457E+11 has lost its last digits. */
+    private static Optional<Long> wholeKey(WrittenNumber number) {
+        char mark = number.fits('.') ? '.' : ',';
+        if (!number.unit().isEmpty() || !number.fits(mark)) {
+            return Optional.empty();
+        }
+        BigDecimal key = number.exact(mark);
+        boolean exact = key.stripTrailingZeros().scale() <= 0
+                && key.abs().compareTo(EXACT_FLOATS) < 0
+                && !(number.exponent().startsWith("E+") && key.scale() < 0);
+        return exact ? Optional.of(key.longValueExact()) : Optional.empty();
     }
 }

@@ -14,10 +14,20 @@ import org.larkspur.algebra.catalog.Dates;
 /** From the text of a cell to the number that a script sees. */
 final class Decoders {
     /** The ways in which spreadsheets, databases, R and pandas write a missing cell, in lower case. */
-    private static final Set<String> MISSING = Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null");
+    private static final Set<String> MISSING = Set.of(
+            "", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null", "\\n", "(null)", "[null]", "<null>",
+            "#null!");
+
+    private static final int LONGEST_MISSING = 6;
 
     /** These may be levels, but among numbers and dates they too are missing cells. */
-    private static final Set<String> MISSING_NUMBER = Set.of("?", ".", "\\N", "None");
+    private static final Set<String> MISSING_NUMBER = Set.of("?", ".", "None");
+
+    /** As databases and forms write a flag, in lower case. */
+    private static final Map<String, Double> FLAGS =
+            Map.of("t", 1.0, "y", 1.0, "yes", 1.0, "f", 0.0, "n", 0.0, "no", 0.0);
+
+    private static final String IF_TEXT = "If the column is text, give it that kind and its levels in the schema";
 
     private static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
@@ -29,37 +39,90 @@ final class Decoders {
      * @param rare the values that count as {@link SchemaFile#OTHER}
      * @param stored the kind that the file gives the column
      */
-    static FormatReader.Decoder of(Column column, Set<String> rare, Column.Kind stored, ImportRules rules) {
-        return switch (column.kind()) {
-            case NUMBER -> text -> checked(number(text), text, "a number");
-            case BOOLEAN -> text -> checked(zeroOrOne(number(text)), text, "true or false");
-            case DATE -> text -> checked(date(text), text, "a date such as 2024-01-31");
+    static FormatReader.Decoder of(Column column, Set<String> rare, Column.Kind stored, Format format) {
+        FormatReader.Decoder decoder = switch (column.kind()) {
+            case NUMBER -> numbers(column.name(), format);
+            case BOOLEAN -> Decoders::flag;
+            case DATE -> text -> date(text, format);
             case TEXT -> {
-                FormatReader.Decoder bySpelling = bySpelling(column, rare, rules);
-                yield stored == Column.Kind.NUMBER && rules == ImportRules.CURRENT
-                        ? byValue(column, bySpelling)
-                        : bySpelling;
+                FormatReader.Decoder bySpelling = bySpelling(column, rare);
+                yield stored == Column.Kind.NUMBER ? byValue(column, bySpelling) : bySpelling;
             }
+        };
+        return format.missing().isEmpty()
+                ? decoder
+                : text -> format.missing().contains(text) ? Double.NaN : decoder.decode(text);
+    }
+
+    private static FormatReader.Decoder numbers(String column, Format format) {
+        boolean commas = format.decimal() != null && format.decimal() == ',';
+        boolean doubtful = format.decimal() == null && format.hasOtherSeparator();
+        return cell -> {
+            int point = commas || doubtful ? cell.indexOf('.') : -1;
+            boolean plain = point < 0 || (doubtful && point != cell.length() - 4);
+            double value = plain ? number(commas ? cell.replace(',', '.') : cell) : Double.NaN;
+            if (!Double.isNaN(value) || isMissing(cell, Column.Kind.NUMBER)) {
+                return value;
+            }
+            String text = Spelling.of(cell);
+            Optional<WrittenNumber> written = WrittenNumber.of(text);
+            if (written.isEmpty() && !text.isEmpty()) {
+                throw new BadCell(
+                        "is not a number",
+                        "Text and dates need a schema: see 'larkspur schema'. If the column is text, give it that kind and its levels there. If the cell is missing, "
+                                + Format.advice("missing", "a list of such marks"));
+            }
+            return written.isEmpty() ? Double.NaN : written.get().value(format, column);
         };
     }
 
-    private static FormatReader.Decoder bySpelling(Column column, Set<String> rare, ImportRules rules) {
+    private static double flag(String text) throws BadCell {
+        double value = number(text);
+        if (value == 0 || value == 1 || isMissing(text, Column.Kind.BOOLEAN)) {
+            return value;
+        }
+        return required(FLAGS.getOrDefault(text.toLowerCase(Locale.ROOT), Double.NaN), "true or false", IF_TEXT);
+    }
+
+    /** Databases write an open end as a date of infinity. */
+    private static double date(String text, Format format) throws BadCell {
+        double days = Dates.parse(text);
+        if (!Double.isNaN(days) || isMissing(text, Column.Kind.DATE)) {
+            return days;
+        }
+        Optional<WrittenDate> written = WrittenDate.expected(Spelling.of(text));
+        if (written.isPresent()) {
+            days = written.get().days(format);
+        } else if (INFINITY.matcher(text).matches()) {
+            days = number(text);
+        }
+        return required(days, "a date such as 2024-01-31", IF_TEXT);
+    }
+
+    /** Levels that look alike stay apart, if a schema lists both. Any other spelling of a level is that level. */
+    private static FormatReader.Decoder bySpelling(Column column, Set<String> rare) {
         Map<String, Double> levels = codesOf(column);
         Map<String, Double> codes = new HashMap<>(levels);
+        column.levels().forEach(level -> codes.putIfAbsent(Spelling.of(level), levels.get(level.strip())));
         double other = codes.getOrDefault(SchemaFile.OTHER, Double.NaN);
-        rare.forEach(value -> codes.putIfAbsent(rules == ImportRules.CURRENT ? value.strip() : value, other));
+        rare.forEach(value -> codes.putIfAbsent(Spelling.of(value), other));
         // pandas writes whole numbers as floats once one of them is missing.
         levels.forEach((level, code) -> {
-            if (rules == ImportRules.CURRENT && WHOLE.matcher(level).matches()) {
+            if (WHOLE.matcher(level).matches()) {
                 codes.putIfAbsent(level + ".0", code);
             }
         });
         double unlisted = rare.contains(SchemaFile.ANY) ? other : Double.NaN;
-        return text -> {
-            double code = codes.getOrDefault(text, Double.NaN);
+        return cell -> {
+            double code = codes.getOrDefault(cell, Double.NaN);
+            if (!Double.isNaN(code)) {
+                return code;
+            }
+            String text = Spelling.of(cell);
+            code = codes.getOrDefault(text, Double.NaN);
             return !Double.isNaN(code) || isMissing(text, Column.Kind.TEXT)
                     ? code
-                    : required(unlisted, "one of the schema's levels");
+                    : required(unlisted, "one of the schema's levels", "");
         };
     }
 
@@ -72,11 +135,12 @@ final class Decoders {
         return text -> {
             Optional<Double> code =
                     Optional.ofNullable(levels.get(text)).or(() -> exact(text).map(codes::get));
-            return code.isPresent() ? required(code.get(), "just one of the schema's levels") : otherwise.decode(text);
+            return code.isPresent()
+                    ? required(code.get(), "just one of the schema's levels", "")
+                    : otherwise.decode(text);
         };
     }
 
-    /** Levels that differ only by spaces shift the later codes. Only the earlier rules let such a schema get this far. */
     private static Map<String, Double> codesOf(Column column) {
         Map<String, Double> codes = new HashMap<>();
         column.levels().forEach(level -> codes.put(level.strip(), codes.size() + 1.0));
@@ -102,30 +166,17 @@ final class Decoders {
     }
 
     static boolean isMissing(String text, Column.Kind kind) {
-        return text.length() <= 4
+        return text.length() <= LONGEST_MISSING
+                && (text.isEmpty() || !Character.isDigit(text.charAt(0)))
                 && (MISSING.contains(text.toLowerCase(Locale.ROOT))
                         || (kind != Column.Kind.TEXT && MISSING_NUMBER.contains(text)));
     }
 
-    private static double checked(double value, String text, String expected) throws ImportException {
-        return Double.isNaN(value) && isMissing(text, Column.Kind.NUMBER) ? value : required(value, expected);
-    }
-
-    private static double required(double value, String expected) throws ImportException {
+    private static double required(double value, String expected, String advice) throws BadCell {
         if (Double.isNaN(value)) {
-            throw new ImportException(expected);
+            throw new BadCell("is not " + expected, advice);
         }
         return value;
-    }
-
-    /** Databases write an open end as a date of infinity. */
-    private static double date(String text) {
-        double days = Dates.parse(text);
-        return Double.isNaN(days) && INFINITY.matcher(text).matches() ? number(text) : days;
-    }
-
-    private static double zeroOrOne(double value) {
-        return value == 0 || value == 1 ? value : Double.NaN;
     }
 
     /** NaN if it is none. Most text is turned away before it costs an exception. */

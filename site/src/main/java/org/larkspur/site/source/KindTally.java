@@ -2,25 +2,21 @@ package org.larkspur.site.source;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.larkspur.algebra.catalog.Column.Kind;
+import org.larkspur.site.source.Format.DateOrder;
 
-/** What the cells of one column look like, apart from the missing ones. */
+/** What the cells of one column look like, apart from the missing ones, and what they show of how they are written. */
 final class KindTally {
     /** A column of so few different numbers may be categories. */
     private static final int FEW_VALUES = 20;
-
-    /** As a spreadsheet shows them: 1,012.50, 1 012,50 €, ($68), 12.5% */
-    private static final Pattern FORMATTED_NUMBER =
-            Pattern.compile("\\(?[-+−]?\\p{Sc}?\\h?[-−]?\\d++(?:[,.]\\d++|[\\h'’]\\d{3}){0,9}\\h?[%\\p{Sc}]?\\)?");
-
-    /** 31/01/2020, 2020-1-31 or 31-Jan-20, perhaps with a time. */
-    private static final Pattern FORMATTED_DATE = Pattern.compile(
-            "(\\d{1,2}[-/.](\\d{1,2}|\\p{Alpha}{3})[-/.]\\d{2,4}|\\d{4}[-/.]\\d{1,2}[-/.]\\d{1,2})([ T]\\d.*)?");
 
     /** 4+, &lt;1 or 5-9, which are the names of groups. */
     private static final Pattern BAND = Pattern.compile("\\d+ ?\\+|[<>]=? ?\\d+|\\d+ ?- ?\\d+");
@@ -30,25 +26,85 @@ final class KindTally {
 
     private final Set<String> values = new HashSet<>();
     private final Set<String> words = new HashSet<>();
-    private long bands;
-    private long unreadable;
+    /** Such as 12.5 kg. They count as words while there are few different ones, as with 36 months and 60 months. */
+    private final Set<String> measures = new HashSet<>();
 
-    void add(String text) {
+    private long measureCells;
+    private long bands;
+    private long formatted;
+
+    private final Set<Character> decimalMarks = new HashSet<>();
+    private final Set<Character> doubtfulMarks = new HashSet<>();
+    private final Set<DateOrder> orders = EnumSet.noneOf(DateOrder.class);
+    private final Set<String> currencies = new LinkedHashSet<>();
+    private boolean openDates;
+
+    /** Whether a cell is a number, a date or a flag, however it is written. */
+    static boolean isValue(String text) {
+        KindTally one = new KindTally();
+        one.add(text);
+        return one.counts[Kind.TEXT.ordinal()] < one.cells();
+    }
+
+    void add(String cell) {
+        if (Decoders.isMissing(cell, Kind.NUMBER)) {
+            return;
+        }
+        String text = cell;
         Kind kind = Decoders.kindOf(text);
         if (kind == Kind.TEXT) {
-            unreadable++;
-            if (FORMATTED_DATE.matcher(text).matches()) {
-                kind = Kind.DATE;
-            } else if (FORMATTED_NUMBER.matcher(text).matches()) {
-                kind = Kind.NUMBER;
-            } else if (BAND.matcher(text).matches()) {
-                bands++;
-            }
+            text = Spelling.of(cell);
+            kind = text.chars().anyMatch(Character::isDigit) ? written(text) : Kind.TEXT;
+        } else if (kind == Kind.NUMBER && !decimalMarks.contains('.') && text.indexOf('.') >= 0) {
+            notePoint(text);
         }
         counts[kind.ordinal()]++;
-        Set<String> seen = kind == Kind.TEXT ? words : values;
+        keep(kind == Kind.TEXT ? words : values, text);
+    }
+
+    private static void keep(Set<String> seen, String text) {
         if (seen.size() <= FEW_VALUES) {
             seen.add(text);
+        }
+    }
+
+    private void notePoint(String plain) {
+        boolean doubtful = plain.indexOf('.') == plain.length() - 4
+                && WrittenNumber.of(plain).filter(WrittenNumber::hasTwoReadings).isPresent();
+        (doubtful ? doubtfulMarks : decimalMarks).add('.');
+    }
+
+    private Kind written(String text) {
+        Optional<WrittenDate> date = WrittenDate.of(text);
+        if (date.isPresent()) {
+            formatted++;
+            openDates |= date.get().open();
+            date.get().order().ifPresent(orders::add);
+            return Kind.DATE;
+        }
+        Optional<WrittenNumber> number = WrittenNumber.of(text);
+        if (number.isEmpty()) {
+            bands += BAND.matcher(text).matches() ? 1 : 0;
+            return Kind.TEXT;
+        }
+        note(number.get());
+        if (number.get().hasWord()) {
+            measureCells++;
+            keep(measures, text);
+            return Kind.TEXT;
+        }
+        formatted++;
+        return Kind.NUMBER;
+    }
+
+    private void note(WrittenNumber number) {
+        if (number.hasTwoReadings()) {
+            doubtfulMarks.add(number.digits().contains(".") ? '.' : ',');
+        } else if (number.fits('.') != number.fits(',')) {
+            decimalMarks.add(number.fits('.') ? '.' : ',');
+        }
+        if (number.hasCurrency()) {
+            keep(currencies, number.unit());
         }
     }
 
@@ -57,14 +113,17 @@ final class KindTally {
         counts[kind.ordinal()] += kind == Kind.NUMBER ? 1 : 2;
     }
 
+    /** Of the other's cells it takes the kinds, but not how they are written, which is each file's own affair. */
     void addAll(KindTally other) {
         for (int kind = 0; kind < counts.length; kind++) {
             counts[kind] += other.counts[kind];
         }
         values.addAll(other.values);
         words.addAll(other.words);
+        measures.addAll(other.measures);
+        measureCells += other.measureCells;
         bands += other.bands;
-        unreadable += other.unreadable;
+        formatted += other.formatted;
     }
 
     long cells() {
@@ -77,17 +136,57 @@ final class KindTally {
 
     /** Most cells are numbers, dates or flags, or the rest are a few placeholders among many different values. */
     boolean holdsValues() {
-        return 2 * wordCells() <= cells() || (values.size() > FEW_VALUES && words.size() <= FEW_VALUES);
+        long wordCells = wordCells() - (measures.size() > FEW_VALUES ? measureCells : 0);
+        return 2 * wordCells <= cells() || (values.size() > FEW_VALUES && words.size() <= FEW_VALUES);
     }
 
     /** A few numbers and their bands, such as 0, 1, 2 and 3+, where the bands are too many to be mistakes. */
     boolean holdsGroups(int threshold) {
-        return bands == unreadable && values.size() <= FEW_VALUES && (bands >= threshold || bands * 20 > cells());
+        return bands == wordCells() + formatted
+                && values.size() <= FEW_VALUES
+                && (bands >= threshold || bands * 20 > cells());
+    }
+
+    /** Whether the cells are values, and the text could not be one of them, as Jan-2024 cannot among amounts. */
+    boolean differsFrom(String text) {
+        KindTally one = new KindTally();
+        one.add(text);
+        return 2 * wordCells() < cells()
+                && one.cells() > 0
+                && one.counts[usualValue().ordinal()] == 0;
     }
 
     Kind usualValue() {
         return Collections.max(
                 List.of(Kind.NUMBER, Kind.BOOLEAN, Kind.DATE),
                 Comparator.comparingLong(kind -> counts[kind.ordinal()]));
+    }
+
+    /** Those that some cell has beyond doubt, as 0.125 and 1.234,5 do. */
+    Set<Character> decimalMarks() {
+        return decimalMarks;
+    }
+
+    /** Those of cells such as 1.234, where they may mark thousands. */
+    Set<Character> doubtfulMarks() {
+        return doubtfulMarks;
+    }
+
+    /** Those that a day above 12 has shown. */
+    Set<DateOrder> orders() {
+        return orders;
+    }
+
+    boolean hasOpenDates() {
+        return openDates;
+    }
+
+    /** Whether any cell is written otherwise than a program would. */
+    boolean hasFormattedCells() {
+        return formatted > 0 || measureCells > 0;
+    }
+
+    Optional<String> firstCurrency() {
+        return currencies.stream().findFirst();
     }
 }

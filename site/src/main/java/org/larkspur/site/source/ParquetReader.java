@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -13,10 +12,11 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBPreparedStatement;
@@ -45,21 +45,36 @@ final class ParquetReader extends FormatReader {
     /** @param digits 0 unless it is a decimal */
     private record Declared(String name, int digits) {}
 
-    private final ImportRules rules;
+    private final Format format;
+    private final String literal;
     private final String table;
     private final List<String> header = new ArrayList<>();
     private final Map<String, Stored> stored = new HashMap<>();
 
-    ParquetReader(Path file, ImportRules rules) throws ImportException {
-        this.rules = rules;
-        String literal =
-                file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]").replace("'", "''");
-        this.table = "read_parquet('" + literal + "', hive_partitioning = false)";
-        describe(literal);
+    ParquetReader(Path file, Format format, ColumnNames names) throws ImportException {
+        this.format = format;
+        this.literal = DuckDb.literal(file);
+        this.table = "read_parquet(" + literal + ", hive_partitioning = false)";
+        describe(names);
         Stored key = stored.get(RowSource.KEY);
-        if (key != null && !INTEGER.matcher(key.type).matches()) {
+        if (key != null && !INTEGER.matcher(key.type).matches() && !key.type.matches("DOUBLE|DECIMAL.*")) {
             throw new ImportException("column 'key' is " + key.type + ", not an integer");
         }
+        for (int at = 1; at < header.size(); at++) {
+            if (header.get(at).isBlank()) {
+                throw new ImportException("column " + (at + 1) + " has no name");
+            }
+        }
+    }
+
+    @Override
+    Format format() {
+        return format;
+    }
+
+    @Override
+    boolean hasNulls() {
+        return true;
     }
 
     @Override
@@ -84,19 +99,19 @@ final class ParquetReader extends FormatReader {
 
     private String select(Field field) {
         Stored column = stored.get(field.name());
-        if (rules == ImportRules.EARLIER) {
-            return selectAsEarlier(field, column);
-        } else if (needsDecoding(field)) {
+        if (needsDecoding(field)) {
             return "coalesce(" + text(column, field) + ", '')";
         }
         String number = field.kind() == Column.Kind.DATE ? days(column) : number(column);
         return "coalesce(" + number + ", 'NaN'::DOUBLE)";
     }
 
-    private String selectAsEarlier(Field field, Stored column) {
-        String number = field.kind() == Column.Kind.DATE ? "epoch_us(@)::DOUBLE / 86400e6" : "@::DOUBLE";
-        String cell = needsDecoding(field) ? "coalesce(@::VARCHAR, '')" : "coalesce(" + number + ", 'NaN'::DOUBLE)";
-        return cell.replace("@", column.reference);
+    /** Null unless it is whole. pandas stores keys as floats after a join, and those are exact only up to 2^53. */
+    private static String key(Stored column) {
+        String whole = INTEGER.matcher(column.type).matches()
+                ? "@"
+                : "CASE WHEN @ = round(@) AND abs(@) < 9007199254740992 THEN @ END";
+        return "try_cast(" + whole.replace("@", column.reference) + " AS BIGINT)";
     }
 
     /** The text whose bytes DuckDB would spell like this. */
@@ -121,8 +136,8 @@ final class ParquetReader extends FormatReader {
     }
 
     /**
-     * Hive and Impala store strings as plain bytes. Bytes that are not UTF-8 are escaped, as in \xFC. Earlier releases
-     * escaped all beyond ASCII, and a schema that they drafted keeps its meaning, unless it has the decoded text as a level too.
+     * Hive and Impala store strings as plain bytes. Bytes that are not UTF-8 are escaped, as in \xFC. A schema may
+     * list the escaped spelling of any text, which then counts, unless it has the decoded text as a level too.
      */
     private static String text(Stored column, Field field) {
         String escaped = column.reference + "::VARCHAR";
@@ -153,13 +168,14 @@ final class ParquetReader extends FormatReader {
 
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
-        String cells = fields.stream().map(this::select).collect(Collectors.joining(", "));
-        String key = hasKeys() ? stored.get(RowSource.KEY).reference : "0";
-        String query = "SELECT try_cast(" + key + " AS BIGINT), " + cells + " FROM " + table;
+        String query = Stream.concat(
+                        Stream.of(hasKeys() ? key(stored.get(RowSource.KEY)) : "0::BIGINT"),
+                        fields.stream().map(this::select))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + table));
         List<Boolean> decoded = fields.stream().map(this::needsDecoding).toList();
         long done = 0;
 
-        try (Connection connection = connect();
+        try (Connection connection = DuckDb.connect();
                 var statement = (DuckDBPreparedStatement) connection.prepareStatement(query);
                 DuckDBChunkedResult result = statement.query()) {
             while (result.nextChunk()) {
@@ -171,13 +187,13 @@ final class ParquetReader extends FormatReader {
         }
         // DuckDB's stream of chunks ends without a word when it meets an error.
         if (done != countRows()) {
-            throw new ImportException(
-                    "only some of its rows can be read: it is damaged, or its row groups are too large");
+            throw new ImportException(unsupported()
+                    .orElse("only some of its rows can be read: it is damaged, or its row groups are too large"));
         }
     }
 
     private long countRows() throws ImportException {
-        try (Connection connection = connect();
+        try (Connection connection = DuckDb.connect();
                 Statement statement = connection.createStatement();
                 ResultSet count = statement.executeQuery("SELECT count(*) FROM " + table)) {
             return count.next() ? count.getLong(1) : 0;
@@ -192,6 +208,11 @@ final class ParquetReader extends FormatReader {
         int width = fields.size();
         boolean keyed = stored.containsKey(RowSource.KEY);
         double[] tile = new double[TILE_ROWS * width];
+        boolean[] narrow = new boolean[width];
+        for (int column = 0; column < width; column++) {
+            narrow[column] = !decoded.get(column)
+                    && stored.get(fields.get(column).name()).type.equals("FLOAT");
+        }
         DuckDBReadableVector keys = chunk.vector(0);
         for (long first = 0; first < chunk.rowCount(); first += TILE_ROWS) {
             int rows = (int) Math.min(TILE_ROWS, chunk.rowCount() - first);
@@ -202,6 +223,9 @@ final class ParquetReader extends FormatReader {
                     tile[row * width + column] = isText
                             ? decode(fields.get(column), values.getString(first + row), "row", done + first + row + 1)
                             : values.getDouble(first + row);
+                }
+                for (int row = 0; narrow[column] && row < rows; row++) {
+                    tile[row * width + column] = Floats.asWritten((float) tile[row * width + column]);
                 }
             }
             for (int row = 0; row < rows; row++) {
@@ -214,14 +238,15 @@ final class ParquetReader extends FormatReader {
         }
     }
 
-    private void describe(String literal) throws ImportException {
-        try (Connection connection = connect();
+    private void describe(ColumnNames names) throws ImportException {
+        try (Connection connection = DuckDb.connect();
                 Statement statement = connection.createStatement()) {
             List<Declared> fields = outermostFields(statement, literal);
+            List<String> matched =
+                    names.match(fields.stream().map(Declared::name).toList());
             try (ResultSet description = statement.executeQuery("DESCRIBE SELECT * FROM " + table)) {
                 for (int at = 0; description.next(); at++) {
-                    String name =
-                            rules == ImportRules.EARLIER ? description.getString("column_name") : fields.get(at).name;
+                    String name = matched.get(at);
                     if (!PANDAS_INDEX.matcher(name).matches()) {
                         header.add(name);
                         stored.put(
@@ -242,7 +267,7 @@ final class ParquetReader extends FormatReader {
     private static List<Declared> outermostFields(Statement statement, String literal) throws SQLException {
         List<Declared> fields = new ArrayList<>();
         try (ResultSet tree =
-                statement.executeQuery("SELECT name, precision, num_children FROM parquet_schema('" + literal + "')")) {
+                statement.executeQuery("SELECT name, precision, num_children FROM parquet_schema(" + literal + ")")) {
             tree.next();
             for (long nested = 0; tree.next(); nested += tree.getLong("num_children")) {
                 if (nested == 0) {
@@ -255,25 +280,32 @@ final class ParquetReader extends FormatReader {
         return fields;
     }
 
-    private static Connection connect() throws SQLException {
-        Properties settings = new Properties();
-        settings.put("autoinstall_known_extensions", "false");
-        settings.put("autoload_known_extensions", "false");
-        settings.put("enable_external_file_cache", "false");
-        settings.put("temp_directory", "");
-        // Memory then follows the size of one row group, which is the writer's choice, and not that of the file.
-        settings.put("read_ahead_depth", "0");
-        settings.put("memory_limit", "8GB");
-        settings.put("threads", "1");
-        settings.put("jdbc_stream_results", "true");
-        return DriverManager.getConnection("jdbc:duckdb:", settings);
+    /** DuckDB's own words may quote the data, so only their gist is passed on. */
+    private ImportException unreadable(Exception cause) {
+        String words = String.valueOf(cause.getMessage());
+        if (words.contains("Out of Memory")) {
+            return new ImportException("its row groups are too large to read; write it with smaller ones");
+        } else if (words.contains("is encrypted")) {
+            return new ImportException("it is encrypted; write it without encryption");
+        }
+        return new ImportException(unsupported().orElse("it is damaged, or not a Parquet file"));
     }
 
-    /** DuckDB's own words may quote the data, so only their gist is passed on. */
-    private static ImportException unreadable(Exception cause) {
-        return new ImportException(
-                String.valueOf(cause.getMessage()).contains("Out of Memory")
-                        ? "its row groups are too large to read; write it with smaller ones"
-                        : "it is damaged, or not a Parquet file");
+    /** What a sound file may have that DuckDB cannot read. */
+    private Optional<String> unsupported() {
+        String query = """
+                SELECT path_in_schema, CASE WHEN compression IN ('LZO', 'LZ4') THEN 'compression ' || compression
+                    WHEN encodings LIKE '%BYTE_STREAM_SPLIT%' AND type = 'FIXED_LEN_BYTE_ARRAY' THEN 'encoding BYTE_STREAM_SPLIT'
+                    END AS cause FROM parquet_metadata(@) WHERE cause IS NOT NULL LIMIT 1""".replace("@", literal);
+        try (Connection connection = DuckDb.connect();
+                Statement statement = connection.createStatement();
+                ResultSet found = statement.executeQuery(query)) {
+            return found.next()
+                    ? Optional.of("column '%s' has the %s, which cannot be read; write it with the writer's default"
+                            .formatted(found.getString(1), found.getString(2)))
+                    : Optional.empty();
+        } catch (SQLException _) {
+            return Optional.empty();
+        }
     }
 }

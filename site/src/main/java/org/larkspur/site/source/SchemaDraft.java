@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 
@@ -31,6 +32,8 @@ public final class SchemaDraft {
     /** More rare values than this make a column free text, in which a new value is no mistake. */
     private static final int MAX_RARE_VALUES = 100;
 
+    private static final Map<String, String> CURRENCY_CODES = Map.of("€", "EUR", "£", "GBP", "$", "USD");
+
     private final int threshold;
     private final Map<Path, FormatReader> readers = new LinkedHashMap<>();
     private final Map<String, Map<Path, KindTally>> tallies = new LinkedHashMap<>();
@@ -41,23 +44,31 @@ public final class SchemaDraft {
 
     /** One schema for the files of a dataset, with each file's own rare values. */
     public static Map<Path, SchemaFile> of(List<Path> files, int threshold) throws IOException {
-        return of(files, List.of(), threshold);
+        return of(files, List.of(), _ -> Format.NONE, threshold);
     }
 
-    /** @param skip the columns to leave out, each of which some file must have */
-    public static Map<Path, SchemaFile> of(List<Path> files, List<String> skip, int threshold) throws IOException {
-        return new SchemaDraft(threshold).draft(files, skip);
+    /**
+     * @param skip the columns to leave out, each of which some file must have
+     * @param given what each file's owner has said of its format. The draft adds what the file shows
+     */
+    public static Map<Path, SchemaFile> of(
+            List<Path> files, List<String> skip, Function<Path, Format> given, int threshold) throws IOException {
+        return new SchemaDraft(threshold).draft(files, skip, given);
     }
 
-    private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip) throws IOException {
+    private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip, Function<Path, Format> given)
+            throws IOException {
         for (Path file : files) {
             try {
-                readers.put(file, FormatReader.open(file, ImportRules.CURRENT));
+                readers.put(file, FormatReader.open(file, given.apply(file), new ColumnNames(tallies.keySet())));
                 tallyText(file, skip);
             } catch (ImportException e) {
                 throw e.in(file);
             }
         }
+        tallies.entrySet()
+                .removeIf(column ->
+                        isSomeSitesPartition(column.getKey(), column.getValue().keySet()));
         try {
             SchemaFile.requireSkipped(
                     skip,
@@ -92,9 +103,54 @@ public final class SchemaDraft {
             }
             columns.add(new Column(name, kind, List.copyOf(named)));
         });
-        return files.stream()
-                .collect(Collectors.toMap(
-                        file -> file, file -> new SchemaFile(columns, skip, rare.get(file), List.of())));
+        Map<Path, SchemaFile> drafts = new LinkedHashMap<>();
+        files.forEach(file ->
+                drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds))));
+        requireOneCurrency(drafts, given);
+        return drafts;
+    }
+
+    private boolean isSomeSitesPartition(String column, Set<Path> holders) {
+        return holders.size() < readers.size()
+                && holders.stream()
+                        .allMatch(file -> readers.get(file).partitions().contains(column));
+    }
+
+    private Format formatOf(Path file, Map<String, Column.Kind> kinds) {
+        FormatReader reader = readers.get(file);
+        FormatSurvey survey = new FormatSurvey(reader.format());
+        tallies.forEach((name, parts) -> {
+            if (parts.containsKey(file) && reader.storedKind(name) == Column.Kind.TEXT) {
+                survey.add(name, kinds.get(name), parts.get(file));
+            }
+        });
+        return survey.format();
+    }
+
+    /** Among the currencies that no owner has vouched for. */
+    private static void requireOneCurrency(Map<Path, SchemaFile> drafts, Function<Path, Format> given)
+            throws ImportException {
+        Map<String, String> first = new HashMap<>();
+        for (Map.Entry<Path, SchemaFile> draft : drafts.entrySet()) {
+            for (Map.Entry<String, String> unit :
+                    draft.getValue().format().units().entrySet()) {
+                String code = CURRENCY_CODES.getOrDefault(unit.getValue(), unit.getValue());
+                if (!given.apply(draft.getKey()).units().containsKey(unit.getKey())
+                        && !first.computeIfAbsent(unit.getKey(), _ -> code).equals(code)) {
+                    throw new ImportException(
+                                    "column '%s' is in %s, but in %s at another site. Convert it or, if they are the same, %s"
+                                            .formatted(
+                                                    unit.getKey(),
+                                                    unit.getValue(),
+                                                    first.get(unit.getKey()),
+                                                    Format.advice(
+                                                            "units",
+                                                            "{\"%s\": \"%s\"}"
+                                                                    .formatted(unit.getKey(), unit.getValue()))))
+                            .in(draft.getKey());
+                }
+            }
+        }
     }
 
     private void tallyText(Path file, List<String> skip) throws IOException {
@@ -105,7 +161,7 @@ public final class SchemaDraft {
                 KindTally tally = new KindTally();
                 tallies.computeIfAbsent(name, _ -> new HashMap<>()).put(file, tally);
                 if (reader.storedKind(name) == Column.Kind.TEXT) {
-                    untyped.add(observing(name, Column.Kind.NUMBER, tally::add));
+                    untyped.add(observing(reader, name, tally::add));
                 }
             }
         }
@@ -119,7 +175,7 @@ public final class SchemaDraft {
         tallies.forEach((name, parts) -> {
             if (parts.containsKey(file) && reader.storedKind(name) != Column.Kind.TEXT) {
                 if (parts.values().stream().anyMatch(part -> part.wordCells() > 0)) {
-                    disputed.add(observing(name, Column.Kind.NUMBER, parts.get(file)::add));
+                    disputed.add(observing(reader, name, parts.get(file)::add));
                 } else {
                     parts.get(file).addStored(reader.storedKind(name));
                 }
@@ -149,15 +205,7 @@ public final class SchemaDraft {
                 names.stream()
                         .map(name -> {
                             Map<String, Long> tally = counts.computeIfAbsent(name, _ -> new HashMap<>());
-                            return observing(
-                                    name,
-                                    Column.Kind.TEXT,
-                                    text -> tally.merge(
-                                            tally.size() < MAX_VALUES_COUNTED || tally.containsKey(text)
-                                                    ? text
-                                                    : SchemaFile.OTHER,
-                                            1L,
-                                            Long::sum));
+                            return observing(reader, name, cell -> count(Spelling.of(cell), reader.hasNulls(), tally));
                         })
                         .toList());
         Map<String, Set<String>> rare = new TreeMap<>();
@@ -173,23 +221,36 @@ public final class SchemaDraft {
                     .collect(Collectors.toSet());
             levels.computeIfAbsent(name, _ -> new TreeSet<>()).addAll(common);
             tally.keySet().removeAll(common);
-            rare.put(name, new TreeSet<>(tally.size() > MAX_RARE_VALUES ? Set.of(SchemaFile.ANY) : tally.keySet()));
+            Set<String> own = new TreeSet<>(tally.keySet());
+            if (own.size() > MAX_RARE_VALUES) {
+                own.removeIf(text -> !Decoders.isMissing(text, Column.Kind.TEXT));
+                own.add(SchemaFile.ANY);
+            }
+            rare.put(name, own);
         });
         return rare;
     }
 
-    private static FormatReader.Field observing(String name, Column.Kind kind, Consumer<String> observer) {
-        return new FormatReader.Field(name, Column.Kind.TEXT, Set.of(), text -> {
-            if (!Decoders.isMissing(text, kind)) {
+    /** Where a file has nulls of its own, NA is North America. Hive writes its mark for null into such files all the same. */
+    private static void count(String text, boolean hasNulls, Map<String, Long> tally) {
+        if (hasNulls ? !text.isEmpty() && !text.equals("\\N") : !Decoders.isMissing(text, Column.Kind.TEXT)) {
+            tally.merge(
+                    tally.size() < MAX_VALUES_COUNTED || tally.containsKey(text) ? text : SchemaFile.OTHER,
+                    1L,
+                    Long::sum);
+        }
+    }
+
+    private static FormatReader.Field observing(FormatReader reader, String name, Consumer<String> observer) {
+        List<String> missing = reader.format().missing();
+        return FormatReader.Field.observing(name, text -> {
+            if (!missing.contains(text)) {
                 observer.accept(text);
             }
-            return 0;
         });
     }
 
     private static void scan(FormatReader reader, List<FormatReader.Field> fields) throws IOException {
-        if (!fields.isEmpty()) {
-            reader.read(fields, (_, _, _) -> {});
-        }
+        reader.scan(fields, _ -> true);
     }
 }

@@ -19,20 +19,28 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 
 /**
  * How a site reads its file of a dataset. {@code <dataset>.schema.json} is the same at every site, and {@code
- * <dataset>.rare.json} is the site's own.
+ * <dataset>.rare.json} and {@code <dataset>.format.json} are the site's own.
  *
  * @param columns none if there is no schema, so that all the file's columns are numbers
  * @param skip the columns of the file that are left out, such as names and addresses
  * @param rare for each text column, the values that this site counts as {@link #OTHER}; they never leave it
  * @param usualOrder where there is no schema, the order to keep if the file has just these columns
+ * @param format how this site writes the file
  */
 public record SchemaFile(
-        List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
+        List<Column> columns,
+        List<String> skip,
+        Map<String, Set<String>> rare,
+        List<String> usualOrder,
+
+        @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoFormat.class)
+        Format format) {
     public static final SchemaFile NONE = new SchemaFile(List.of(), List.of(), Map.of(), List.of());
 
     /** The level that stands for all those too rare to be named. */
@@ -53,7 +61,25 @@ public record SchemaFile(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
             .build();
 
+    /** Jackson leaves out a value that this equals. */
+    static final class NoFormat {
+        @Override
+        public boolean equals(Object value) {
+            return Format.NONE.equals(value);
+        }
+
+        @Override
+        public int hashCode() {
+            return Format.NONE.hashCode();
+        }
+    }
+
+    public SchemaFile(List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
+        this(columns, skip, rare, usualOrder, Format.NONE);
+    }
+
     public SchemaFile {
+        format = format == null ? Format.NONE : format;
         columns = columns == null ? List.of() : List.copyOf(columns);
         skip = skip == null ? List.of() : List.copyOf(skip);
         rare = rare == null ? Map.of() : rare;
@@ -70,16 +96,20 @@ public record SchemaFile(
 
     /** For the version after one whose columns were these. */
     public SchemaFile keepingOrder(List<String> names) {
-        return columns.isEmpty() ? new SchemaFile(columns, skip, rare, names) : this;
+        return columns.isEmpty() ? new SchemaFile(columns, skip, rare, names, format) : this;
     }
 
-    /** What a folder says of a dataset, with the fallback's in place of either file that it lacks. */
+    /** What a folder says of a dataset, with the fallback's in place of any file that it lacks. */
     public static SchemaFile in(Path folder, String dataset, SchemaFile fallback) throws IOException {
         SchemaFile shared = read(folder.resolve(dataset + SHARED), fallback);
         return shared.withRare(parse(
-                folder.resolve(dataset + RARE),
-                new TypeReference<>() {},
-                shared.rare.isEmpty() ? fallback.rare : shared.rare));
+                        folder.resolve(dataset + RARE),
+                        new TypeReference<>() {},
+                        shared.rare.isEmpty() ? fallback.rare : shared.rare))
+                .withFormat(parse(
+                        folder.resolve(dataset + Format.SUFFIX),
+                        new TypeReference<>() {},
+                        shared.format.equals(Format.NONE) ? fallback.format : shared.format));
     }
 
     public static boolean isIn(Path folder, String dataset) {
@@ -91,10 +121,14 @@ public record SchemaFile(
         List<Path> written = new ArrayList<>();
         if (!columns.isEmpty() || !skip.isEmpty()) {
             written.add(Files.write(
-                    folder.resolve(dataset + SHARED), withRare(Map.of()).json()));
+                    folder.resolve(dataset + SHARED),
+                    withRare(Map.of()).withFormat(Format.NONE).json()));
         }
         if (!rare.isEmpty()) {
             written.add(Files.write(folder.resolve(dataset + RARE), JSON.writeValueAsBytes(rare)));
+        }
+        if (!format.equals(Format.NONE)) {
+            written.add(Files.write(folder.resolve(dataset + Format.SUFFIX), JSON.writeValueAsBytes(format)));
         }
         return written;
     }
@@ -134,29 +168,47 @@ public record SchemaFile(
     }
 
     SchemaFile withRare(Map<String, Set<String>> values) {
-        return new SchemaFile(columns, skip, values, usualOrder);
+        return new SchemaFile(columns, skip, values, usualOrder, format);
     }
 
-    /** @throws ImportException unless the file has the schema's columns, in any order */
-    Schema fit(List<String> header, ImportRules rules) throws ImportException {
-        List<String> found =
-                header.stream().filter(name -> !skip.contains(name)).toList();
+    public SchemaFile withFormat(Format own) {
+        return new SchemaFile(columns, skip, rare, usualOrder, own);
+    }
+
+    /** A name under {@code skip} must be exact, unless the other columns are listed too. */
+    ColumnNames expectedNames() {
+        return new ColumnNames(Stream.of(
+                        columns.stream().map(Column::name).toList(),
+                        usualOrder,
+                        columns.isEmpty() && usualOrder.isEmpty() ? List.<String>of() : skip)
+                .flatMap(List::stream)
+                .toList());
+    }
+
+    /**
+     * @param optional those of the file's columns that the schema need not mention
+     * @throws ImportException unless the file has the schema's columns, in any order
+     */
+    Schema fit(List<String> header, Set<String> optional) throws ImportException {
+        List<String> listed = columns.isEmpty()
+                ? usualOrder
+                : columns.stream().map(Column::name).toList();
+        List<String> found = header.stream()
+                .filter(name -> !skip.contains(name))
+                .filter(name -> !optional.contains(name) || listed.isEmpty() || listed.contains(name))
+                .toList();
         if (columns.isEmpty()) {
             if (Set.copyOf(found).equals(Set.copyOf(usualOrder)) && !found.isEmpty()) {
                 return Schema.numeric(usualOrder);
             }
-            if (rules == ImportRules.CURRENT) {
-                requireSkipped(skip, header);
-            }
+            requireSkipped(skip, header);
             if (found.isEmpty()) {
                 throw new ImportException("all its columns are under 'skip'");
             }
             return Schema.numeric(found);
         }
-        if (rules == ImportRules.CURRENT) {
-            for (Column column : columns) {
-                requireDistinctLevels(column);
-            }
+        for (Column column : columns) {
+            requireDistinctLevels(column);
         }
         Schema schema = new Schema(columns);
         requireAll(schema.names(), found, "column '%s' of the schema is missing");

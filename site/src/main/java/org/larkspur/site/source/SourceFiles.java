@@ -3,6 +3,7 @@ package org.larkspur.site.source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,11 +16,8 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 
-/** The {@code <dataset>.parquet} and {@code <dataset>.csv} files of a folder. */
+/** The datasets of a folder. The source of each is a file, such as {@code <dataset>.parquet}, or a folder of parts. */
 public final class SourceFiles {
-    static final String PARQUET = ".parquet";
-    static final String CSV = ".csv";
-
     private SourceFiles() {}
 
     /** Hidden files are passed over, and so are those that {@link StrayFiles} finds harmless. */
@@ -28,12 +26,10 @@ public final class SourceFiles {
             throw new ImportException("there is no such folder").in(folder);
         }
         SortedMap<DatasetName, Path> datasets = new TreeMap<>();
-        try (Stream<Path> entries = Files.list(folder.toAbsolutePath())) {
-            for (Path file : entries.filter(SourceFiles::holdsData).sorted().toList()) {
-                Path rival = datasets.put(datasetOf(file), file);
-                if (rival != null) {
-                    throw new ImportException("the same dataset is also in " + rival.getFileName()).in(file);
-                }
+        for (Path source : sourcesIn(folder)) {
+            Path rival = datasets.put(datasetOf(source), source);
+            if (rival != null) {
+                throw new ImportException("the same dataset is also in " + rival.getFileName()).in(source);
             }
         }
         StrayFiles.in(folder, datasets.keySet(), Set.of());
@@ -43,25 +39,75 @@ public final class SourceFiles {
         return datasets;
     }
 
-    /** The folder's file of one dataset, whatever else it holds. */
-    public static Optional<Path> find(Path folder, DatasetName dataset) {
-        return Stream.of(PARQUET, CSV)
-                .map(suffix -> folder.resolve(dataset + suffix))
-                .filter(Files::isRegularFile)
-                .findFirst();
+    /** The folder's source of one dataset, whatever else it holds. */
+    public static Optional<Path> find(Path folder, DatasetName dataset) throws IOException {
+        return Files.isDirectory(folder)
+                ? sourcesIn(folder).stream()
+                        .filter(source -> nameOf(source).equals(dataset.name()))
+                        .findFirst()
+                : Optional.empty();
     }
 
-    public static RowSource open(Path file, SchemaFile agreed) throws IOException {
-        return open(file, agreed, ImportRules.CURRENT);
+    /** The name of a source's dataset. */
+    public static String nameOf(Path source) {
+        return DataFiles.SUFFIX.matcher(DataFiles.name(source)).replaceFirst("");
     }
 
-    public static RowSource open(Path file, SchemaFile agreed, ImportRules rules) throws IOException {
-        FormatReader reader = FormatReader.open(file, rules);
-        return new Decoded(reader, agreed, agreed.fit(reader.columns(), rules), rules);
+    /** The files that hold a source's rows. */
+    public static List<Path> partsOf(Path source) throws IOException {
+        try {
+            return Files.isDirectory(source) ? DataFiles.partsIn(source) : List.of(source);
+        } catch (ImportException e) {
+            throw e.in(source);
+        }
     }
 
-    private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema, ImportRules rules)
-            implements RowSource {
+    static List<Path> sourcesIn(Path folder) throws IOException {
+        List<Path> entries;
+        try (Stream<Path> all = Files.list(folder.toAbsolutePath())) {
+            entries = all.filter(entry -> !DataFiles.name(entry).startsWith("."))
+                    .sorted()
+                    .toList();
+        }
+        List<Path> sources = new ArrayList<>();
+        for (Path entry : entries) {
+            if (DataFiles.isReadable(entry)) {
+                sources.add(entry);
+            }
+        }
+        List<String> files = sources.stream().map(SourceFiles::nameOf).toList();
+        for (Path entry : entries) {
+            if (!sources.contains(entry) && Files.isDirectory(entry) && holdsParts(entry, files)) {
+                sources.add(entry);
+            }
+        }
+        return sources;
+    }
+
+    /** Parts are numbered, or partitioned. A folder such as backup/loans.csv must not become a dataset without its schema. */
+    private static boolean holdsParts(Path folder, List<String> datasets) throws IOException {
+        String own = DataFiles.name(folder);
+        if (!Files.isReadable(folder) || !DataFiles.holdsData(folder)) {
+            return false;
+        }
+        return SchemaFile.isIn(folder.getParent(), own)
+                || DataFiles.filesIn(folder).stream()
+                        .filter(file -> !DataFiles.name(file).matches("(?i)readme.*|.*manifest.*"))
+                        .allMatch(file -> {
+                            String name = DataFiles.name(file);
+                            return name.startsWith(own)
+                                    || (folder.relativize(file).toString().matches(".*[\\d=].*")
+                                            && datasets.stream().noneMatch(name::startsWith));
+                        });
+    }
+
+    /** @param source a file, or a folder of parts */
+    public static RowSource open(Path source, SchemaFile agreed) throws IOException {
+        FormatReader reader = FormatReader.open(source, agreed.format(), agreed.expectedNames());
+        return new Decoded(reader, agreed, agreed.fit(reader.columns(), reader.partitions()));
+    }
+
+    private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
         @Override
         public List<String> columns() {
             return schema.names();
@@ -74,10 +120,15 @@ public final class SourceFiles {
 
         @Override
         public void sendTo(Sink sink) throws IOException {
-            reader.read(schema.columns().stream().map(this::fieldOf).toList(), sink);
+            Format format = FormatSurvey.of(reader, schema.columns());
+            reader.read(
+                    schema.columns().stream()
+                            .map(column -> fieldOf(column, format))
+                            .toList(),
+                    sink);
         }
 
-        private FormatReader.Field fieldOf(Column column) {
+        private FormatReader.Field fieldOf(Column column, Format format) {
             Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
             Set<String> listed = new HashSet<>(rare);
             listed.addAll(column.levels());
@@ -87,19 +138,14 @@ public final class SourceFiles {
                     column.name(),
                     column.kind(),
                     listed,
-                    Decoders.of(column, rare, reader.storedKind(column.name()), rules));
+                    levels,
+                    Decoders.of(column, rare, reader.storedKind(column.name()), format));
         }
     }
 
-    private static boolean holdsData(Path file) {
-        String name = file.getFileName().toString();
-        return !name.startsWith(".") && (name.endsWith(PARQUET) || name.endsWith(CSV));
-    }
-
     private static DatasetName datasetOf(Path file) throws ImportException {
-        String name = file.getFileName().toString();
         try {
-            return new DatasetName(name.substring(0, name.lastIndexOf('.')));
+            return new DatasetName(nameOf(file));
         } catch (IllegalArgumentException e) {
             throw new ImportException(e.getMessage()).in(file);
         }

@@ -12,13 +12,12 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** What a folder holds besides its datasets and their schemas. None of it is read, so none of it may seem meant to be. */
 public final class StrayFiles {
-    private static final String TABLES =
-            "csv|tsv|psv|parquet|parq|pq|xlsx?|ods|feather|arrow|orc|avro|sas7bdat|dta|sav";
-    private static final Pattern DATA = Pattern.compile(".*\\.(" + TABLES + "|gz|bz2|xz|zst|zip|7z|tar|tgz)");
-    private static final Pattern DATA_AND_MORE = Pattern.compile(".*\\.(" + TABLES + ")[^a-z].*");
+    private static final Pattern DATA_AND_MORE = Pattern.compile(".*\\.(" + DataFiles.TABLES + ")[^a-z].*");
 
     /** A larger file is taken for something else, so that it cannot fill the heap. */
     private static final long MAX_SCHEMA_BYTES = 1 << 20;
+
+    private static final List<String> SETTINGS = List.of(SchemaFile.SHARED, SchemaFile.RARE, Format.SUFFIX);
 
     private StrayFiles() {}
 
@@ -26,16 +25,26 @@ public final class StrayFiles {
      * Their names. Hidden ones do not count.
      *
      * @param datasets those that the folder has
-     * @param others those that the site has, and would keep as they are
+     * @param others those that the site has, and would keep as they are, or that other sites have
      * @throws ImportException if one looks like data or like a dataset's schema, or is named after one of the others
      */
     public static List<String> in(Path folder, Set<DatasetName> datasets, Set<DatasetName> others) throws IOException {
-        List<String> strays = unread(folder, datasets);
+        List<String> sources =
+                SourceFiles.sourcesIn(folder).stream().map(DataFiles::name).toList();
+        List<String> strays = unread(folder, datasets).stream()
+                .filter(name -> !sources.contains(name))
+                .toList();
         for (String stray : strays) {
             String name = stray.toLowerCase(Locale.ROOT);
-            if (DATA.matcher(name).matches()
+            // A checksum or a backup has the whole name of its file, and more: loans.csv.sha256.
+            boolean isCompanion =
+                    isNamedAfter(name, datasets) && DATA_AND_MORE.matcher(name).matches();
+            if (DataFiles.isNamedAsData(name)
                     || (!isNamedAfter(name, datasets)
-                            && (DATA_AND_MORE.matcher(name).matches() || isNamedAfter(name, others)))) {
+                            && (DATA_AND_MORE.matcher(name).matches() || isNamedAfter(name, others)))
+                    || (!isCompanion
+                            && Files.isReadable(folder.resolve(stray))
+                            && DataFiles.holdsData(folder.resolve(stray)))) {
                 throw passedOver(folder.resolve(stray));
             }
         }
@@ -53,7 +62,7 @@ public final class StrayFiles {
             throws IOException {
         for (String stray : unread(folder, datasets)) {
             String name = stray.toLowerCase(Locale.ROOT);
-            if ((isNamedAfter(name, datasets) && (name.endsWith(SchemaFile.SHARED) || name.endsWith(SchemaFile.RARE)))
+            if ((isNamedAfter(name, datasets) && SETTINGS.stream().anyMatch(name::endsWith))
                     || (!allHaveOne
                             && (name.contains("schema") || name.endsWith(".json"))
                             && skipsColumns(folder.resolve(stray)))) {
@@ -75,7 +84,7 @@ public final class StrayFiles {
     private static List<String> unread(Path folder, Set<DatasetName> datasets) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
             return entries.map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.startsWith(".") && datasets.stream().noneMatch(own -> isRead(name, own)))
+                    .filter(name -> !name.startsWith(".") && datasets.stream().noneMatch(own -> isSettingOf(name, own)))
                     .sorted()
                     .toList();
         }
@@ -83,13 +92,12 @@ public final class StrayFiles {
 
     private static ImportException passedOver(Path file) {
         return new ImportException(
-                        "it would be passed over. Only <dataset>.parquet or <dataset>.csv is read, with the <dataset>.schema.json and <dataset>.rare.json beside it. Rename or convert it, or move it away")
+                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder of such numbered parts. Beside it may be <dataset>.schema.json, .rare.json and .format.json. Rename or convert it, or move it away")
                 .in(file);
     }
 
-    private static boolean isRead(String name, DatasetName dataset) {
-        return Stream.of(SourceFiles.PARQUET, SourceFiles.CSV, SchemaFile.SHARED, SchemaFile.RARE)
-                .anyMatch(suffix -> name.equals(dataset + suffix));
+    private static boolean isSettingOf(String name, DatasetName dataset) {
+        return SETTINGS.stream().anyMatch(suffix -> name.equals(dataset + suffix));
     }
 
     private static boolean isNamedAfter(String name, Set<DatasetName> datasets) {

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.ImportRules;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
@@ -26,11 +25,10 @@ public final class ImportProcess {
 
     private ImportProcess() {}
 
-    /** @param shownAs the file as its owner knows it */
-    record Task(Path source, Path schema, Path shownAs, TableDraft draft) {}
+    record Task(Path source, Path schema, TableDraft draft) {}
 
     /** @return each task's table, in order */
-    static List<TableId> run(List<Task> tasks, ImportRules rules, Path scratch, Secret keySecret) throws IOException {
+    static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms64m",
@@ -46,8 +44,7 @@ public final class ImportProcess {
                 "-cp",
                 System.getProperty("java.class.path"),
                 ImportProcess.class.getName(),
-                keySecret.file().toString(),
-                rules.name()));
+                keySecret.file().toString()));
         for (Task task : tasks) {
             command.addAll(List.of(
                     task.source().toString(),
@@ -73,25 +70,23 @@ public final class ImportProcess {
             if (line.startsWith(WRITTEN)) {
                 return new TableId(line.substring(WRITTEN.length()));
             } else if (line.startsWith(REFUSED)) {
-                throw new ImportException(line.substring(REFUSED.length())).in(task.shownAs());
+                throw new ImportException(line.substring(REFUSED.length())).in(task.source());
             } else if (line.startsWith(FAILED)) {
-                throw new IOException(task.shownAs() + ": " + line.substring(FAILED.length()));
+                throw new IOException(task.source() + ": " + line.substring(FAILED.length()));
             }
         }
-        throw new IOException(task.shownAs() + ": the reader was killed, or crashed on this file");
+        throw new IOException(task.source() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file and the rules, and then a source, a schema and a draft for each table. */
+    /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
     public static void main(String[] arguments) {
         Thread.ofPlatform().daemon().start(ImportProcess::dieWithTheSite);
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
-            for (int i = 2; i < arguments.length; i += 3) {
+            for (int i = 1; i < arguments.length; i += 3) {
                 RowSource source = SourceFiles.open(
-                        Path.of(arguments[i]),
-                        SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE),
-                        ImportRules.valueOf(arguments[1]));
+                        Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN + table.hex());
             }

@@ -10,7 +10,6 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.ImportRules;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
 import org.larkspur.site.source.SourceFiles;
@@ -118,9 +117,9 @@ final class TableImporter {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
-                    origin.source(), archive.schema(origin.schema()), origin.source(), draftOf(origin.dataset())));
+                    origin.source(), archive.schema(origin.schema()), draftOf(origin.dataset())));
         }
-        return ImportProcess.run(tasks, ImportRules.CURRENT, directory.draftFolder(), keySecret);
+        return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
     }
 
     Part install(TableDraft draft, Part part) throws IOException {

@@ -137,20 +137,6 @@ class SourceFilesTest {
     }
 
     @Test
-    void theEarlierRulesTakeSchemasThatAreNowRefused() throws Exception {
-        SchemaFile misspelt = new SchemaFile(List.of(), List.of("ssn"), Map.of(), List.of());
-        assertThat(SourceFiles.open(csv("key,a\n1,2"), misspelt, ImportRules.EARLIER)
-                        .columns())
-                .containsExactly("a");
-
-        List<Double> codes = new ArrayList<>();
-        SchemaFile twins = levels("home", Set.of("lease"), "rent", "rent ");
-        SourceFiles.open(csv("key,home\n1,rent\n2,lease"), twins, ImportRules.EARLIER)
-                .sendTo((_, cells, from) -> codes.add(cells[from]));
-        assertThat(codes).containsExactly(2.0, 2.0);
-    }
-
-    @Test
     void textThatIsListedAsRareIsNoLevel() throws Exception {
         assertThat(read(csv("key,release\n1,1.0"), levels("release", Set.of("1.0"), "1", "2")))
                 .isEqualTo(Map.of(1L, List.of(3.0)));
@@ -206,7 +192,9 @@ class SourceFilesTest {
 
     @ParameterizedTest
     @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            SELECT 1.0::DOUBLE AS key, 2 a         | column 'key' is DOUBLE
+            SELECT 1.0::FLOAT AS key, 2 a          | column 'key' is FLOAT
+            SELECT 1.5::DOUBLE AS key, 2 a         | not a 64-bit integer
+            SELECT 1e17::DOUBLE AS key, 2 a        | not a 64-bit integer
             SELECT NULL::BIGINT AS key, 2 a        | column 'key' has a value that is null
             SELECT 1 AS key, 'x' region            | column 'region' is not a number in row 1
             SELECT 1 AS key, DATE '2020-01-01' due | column 'due' is not a number in row 1
@@ -340,11 +328,12 @@ class SourceFilesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "labels.CSV",
-                "labels.csv.gz",
+                "labels.xlsx",
+                "labels.csv.bz2",
+                "labels.jsonl",
                 "labels.parq",
                 "labels.csv.part",
-                "loans.CSV",
+                "Loans.format.json",
                 "Loans.schema.json",
                 "loans.csv.schema.json"
             })

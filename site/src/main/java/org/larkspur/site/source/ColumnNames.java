@@ -1,0 +1,130 @@
+package org.larkspur.site.source;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.catalog.Column;
+
+/** The names that a file's columns are expected to have. Names are public, so any others must not be a borrower's cells. */
+final class ColumnNames {
+    private static final int MAX_COLUMNS = 16_384;
+    private static final int ROWS_COMPARED = 1000;
+
+    /** As a spreadsheet shows them: $68,138.10, 12.5% or 01/27/2020. A range such as 30-59 is a likely name. */
+    private static final Pattern FORMATTED_VALUE =
+            Pattern.compile("[-+]?\\p{Sc}? ?\\d[\\d,.]* ?[%\\p{Sc}]?|\\d{1,2}[-/.]\\d{1,2}[-/.]\\d{2,4}( .*)?");
+
+    /** Part of an identifier, an amount, a date or an address. */
+    private static final Pattern LIKE_A_CELL = Pattern.compile("\\d{3}|\\d[.,/]\\d|\\w@\\w|[;\\t|]");
+
+    private final Set<String> exact;
+    private final Map<String, String> folded = new HashMap<>();
+
+    ColumnNames(Collection<String> expected) {
+        this.exact = new HashSet<>(expected);
+        expected.forEach(name -> folded.putIfAbsent(fold(name), name));
+        if (!expected.isEmpty()) {
+            folded.putIfAbsent(RowSource.KEY, RowSource.KEY);
+        }
+    }
+
+    private static String fold(String name) {
+        return Spelling.of(name).toLowerCase(Locale.ROOT);
+    }
+
+    boolean isKnown(String name) {
+        return name.equals(RowSource.KEY) || (!name.isBlank() && folded.containsKey(fold(name)));
+    }
+
+    /** Warehouses write names in capitals, so a name that differs from an expected one only by case or spaces is that one. */
+    List<String> match(List<String> header) {
+        Set<String> present = new HashSet<>(header);
+        return header.stream()
+                .map(name -> {
+                    String expected = folded.getOrDefault(fold(name), name);
+                    return exact.contains(name) || name.equals(RowSource.KEY) || present.contains(expected)
+                            ? name
+                            : expected;
+                })
+                .toList();
+    }
+
+    /** @throws ImportException unless the file has a header, with a name of its own for each column */
+    void check(FormatReader reader) throws IOException {
+        if (!reader.hasKeys()
+                && !exact.containsAll(reader.columns())
+                && (isRow(reader.columns()) || isLikeItsRows(reader))) {
+            throw new ImportException(
+                    "its header may be a borrower's row: it has a number, a date or a cell's value in place of a column's name. Give every column a name or, if these are names, list them in a schema. If a title stands above the header, "
+                            + Format.advice("header_line", "the header's line"));
+        }
+        Set<String> seen = new HashSet<>();
+        for (String name : reader.header()) {
+            if (!name.isBlank() && !seen.add(name)) {
+                throw new ImportException("column '" + name + "' appears twice");
+            }
+        }
+        if (reader.columns().isEmpty()) {
+            throw new ImportException("there is no column but 'key'");
+        } else if (reader.columns().size() > MAX_COLUMNS) {
+            throw new ImportException("there are more than " + MAX_COLUMNS + " columns");
+        }
+    }
+
+    /** Columns may be numbered, as pandas does, but a lone 0 or 1 is no numbering. */
+    private static boolean isRow(List<String> names) {
+        int first = names.contains("0") ? 0 : 1;
+        long numbered = IntStream.range(0, names.size())
+                .filter(at -> names.get(at).equals(Integer.toString(first + at)))
+                .count();
+        long values = names.stream().filter(ColumnNames::isValue).count();
+        return values > numbered || (numbered == 1 && names.size() > 1);
+    }
+
+    static boolean isValue(String name) {
+        String text = name.strip();
+        return FORMATTED_VALUE.matcher(text).matches()
+                || (text.matches(".*\\d.*") && Decoders.kindOf(text) != Column.Kind.TEXT);
+    }
+
+    /**
+     * A name that is unlike the numbers or dates below it shows a header. Without one, a name that looks like a cell, or
+     * that comes again in its column, shows that there is none.
+     */
+    private static boolean isLikeItsRows(FormatReader reader) throws IOException {
+        Map<String, KindTally> below = new HashMap<>();
+        Set<String> recurring = new HashSet<>();
+        List<FormatReader.Field> fields = new ArrayList<>();
+        for (String name : reader.columns()) {
+            if (reader.storedKind(name) != Column.Kind.TEXT
+                    && !Decoders.isMissing(name, Column.Kind.NUMBER)
+                    && !KindTally.isValue(name)) {
+                return false;
+            }
+            KindTally tally = below.computeIfAbsent(name, _ -> new KindTally());
+            fields.add(FormatReader.Field.observing(name, text -> {
+                if (text.equals(name)) {
+                    recurring.add(name);
+                }
+                tally.add(text);
+            }));
+        }
+        reader.scan(fields, rows -> rows < ROWS_COMPARED);
+        for (String name : reader.columns()) {
+            if (below.get(name).differsFrom(name) && !recurring.contains(name)) {
+                return false;
+            }
+        }
+        return reader.hasTitle()
+                || !recurring.isEmpty()
+                || reader.columns().stream().anyMatch(LIKE_A_CELL.asPredicate());
+    }
+}

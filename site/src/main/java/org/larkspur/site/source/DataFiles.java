@@ -1,0 +1,153 @@
+package org.larkspur.site.source;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Which files hold a table, by their names or their first bytes, and which of those can be read. */
+final class DataFiles {
+    /** What a dataset's name is followed by. */
+    static final Pattern SUFFIX =
+            Pattern.compile("(?i)\\.((snappy\\.|zstd\\.|gz\\.)?parquet|(csv|tsv|psv|txt)(\\.gz)?)$");
+
+    static final String TABLES = "csv|tsv|psv|parquet|parq|pq|xls[xmb]?|ods|feather|arrow|orc|avro|sas7bdat|xpt|dta|sav"
+            + "|jsonl|ndjson|sqlite3?|duckdb|mdb|accdb|dbf|rds|rda|rdata|pkl|h5|np[yz]";
+    private static final Pattern DATA = Pattern.compile("(?i).*\\.(" + TABLES + "|gz|bz2|xz|zst|zip|7z|rar|tar|tgz)");
+
+    /** Warehouses name their parts like 000000_0, or 0001_part_00.gz. */
+    private static final Pattern BARE_PART = Pattern.compile("[^.]*\\d[^.]*(\\.gz)?");
+
+    /** The log of such a table says which of its files still count. */
+    private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
+
+    private static final Pattern JSON_RECORDS = Pattern.compile("\\s*\\[\\s*\\{|\\{.*\\}\\R\\{");
+    private static final Pattern NUMBERS_IN_COLUMNS = Pattern.compile("\\s*[-+]?\\d[\\d.,eE+-]*(\\s.*)?");
+    private static final int HEAD_BYTES = 1 << 18;
+
+    private DataFiles() {}
+
+    static boolean isParquet(Path file) throws IOException {
+        return name(file).toLowerCase(Locale.ROOT).endsWith(".parquet") || TextFile.startsWith(file, "PAR1");
+    }
+
+    /** A file that ends in .txt may as well hold notes. */
+    static boolean isReadable(Path file) throws IOException {
+        return SUFFIX.matcher(name(file)).find()
+                && (!name(file).toLowerCase(Locale.ROOT).endsWith(".txt")
+                        || !Files.isRegularFile(file)
+                        || isDelimited(head(file)));
+    }
+
+    static boolean isNamedAsData(String name) {
+        return DATA.matcher(name).matches();
+    }
+
+    /** Whether a file, or any file in a folder, seems to hold a table in whatever form. */
+    static boolean holdsData(Path entry) throws IOException {
+        for (Path file : Files.isDirectory(entry) ? filesIn(entry) : List.of(entry)) {
+            if (isNamedAsData(name(file))
+                    || (Files.isRegularFile(file) && Files.isReadable(file) && isTable(head(file)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** @throws ImportException unless every file of the folder can be read as a part of one table */
+    static List<Path> partsIn(Path folder) throws IOException {
+        for (String log : TABLE_LOGS) {
+            if (Files.exists(folder.resolve(log))) {
+                throw new ImportException(
+                        "it has a " + log + ", so not all its files may be current. Export the table as plain Parquet");
+            }
+        }
+        if (Files.exists(folder.resolve("_temporary"))) {
+            throw new ImportException("it has a folder _temporary, so its export has not finished");
+        }
+        List<Path> files = filesIn(folder);
+        for (Path file : files) {
+            if (!Files.isRegularFile(file)
+                    || !(isReadable(file) || BARE_PART.matcher(name(file)).matches())) {
+                throw new ImportException(
+                                "it would be passed over, since it is neither Parquet nor delimited text. Convert it, or move it away")
+                        .in(folder.relativize(file));
+            }
+        }
+        return files;
+    }
+
+    /** At any depth, in order, and without what Hadoop hides, such as _SUCCESS. */
+    static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+            return entries.filter(entry -> !Files.isDirectory(entry) && !isHidden(folder.relativize(entry)))
+                    .sorted()
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private static boolean isHidden(Path relative) {
+        return IntStream.range(0, relative.getNameCount())
+                .mapToObj(depth -> relative.getName(depth).toString())
+                .anyMatch(name -> name.matches("\\..*|_[^=]*|.*_\\$folder\\$"));
+    }
+
+    static String name(Path file) {
+        return file.getFileName().toString();
+    }
+
+    /** Only ASCII matters here, so any encoding will do, and UTF-16 once its zeros are gone. */
+    private static String head(Path file) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file)) {
+            return new String(bytes.readNBytes(HEAD_BYTES), StandardCharsets.ISO_8859_1).replace("\0", "");
+        }
+    }
+
+    private static boolean isTable(String head) {
+        List<String> lines = head.lines().toList();
+        return head.startsWith("PAR1")
+                || head.startsWith("SQLite format")
+                || JSON_RECORDS.matcher(head).lookingAt()
+                || isDelimited(head)
+                || (lines.size() > 20
+                        && 10
+                                        * lines.stream()
+                                                .filter(NUMBERS_IN_COLUMNS.asMatchPredicate())
+                                                .count()
+                                > 9L * lines.size());
+    }
+
+    /** Nearly all its lines have one separator equally often, and not at their end alone, as JSON and code do. */
+    private static boolean isDelimited(String head) {
+        List<String> lines = head.replaceAll("\"[^\"\\n]*+\"", "")
+                .lines()
+                .filter(line -> !line.isBlank())
+                .toList();
+        return lines.size() >= 3
+                && ",;\t|".chars().anyMatch(separator -> {
+                    Map<Long, Long> widths = lines.stream()
+                            .collect(Collectors.groupingBy(
+                                    line -> line.chars()
+                                            .limit(line.length() - 1L)
+                                            .filter(next -> next == separator)
+                                            .count(),
+                                    Collectors.counting()));
+                    long without = widths.getOrDefault(0L, 0L);
+                    widths.remove(0L);
+                    return 5 * without <= lines.size()
+                            && widths.values().stream().anyMatch(count -> 2 * count > lines.size());
+                });
+    }
+}

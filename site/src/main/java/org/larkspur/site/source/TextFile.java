@@ -1,0 +1,141 @@
+package org.larkspur.site.source;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/** A file of delimited text, which may be compressed with gzip, as lists of cells. */
+final class TextFile {
+    private static final CsvFactory CSV =
+            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
+
+    private static final int BUFFER = 1 << 16;
+
+    private TextFile() {}
+
+    /** Whether the file's first bytes, as ISO 8859-1, are these. */
+    static boolean startsWith(Path file, String magic) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file)) {
+            return new String(bytes.readNBytes(magic.length()), StandardCharsets.ISO_8859_1).equals(magic);
+        }
+    }
+
+    static BufferedReader open(Path file, Format format) throws IOException {
+        Charset charset = format.encoding() == null ? StandardCharsets.UTF_8 : Charset.forName(format.encoding());
+        if (startsWith(file, "\u00ff\u00fe") || startsWith(file, "\u00fe\u00ff")) {
+            charset = StandardCharsets.UTF_16;
+        }
+        boolean compressed = startsWith(file, "\u001f\u008b");
+        InputStream bytes = Files.newInputStream(file);
+        try {
+            BufferedReader text = new BufferedReader(
+                    new InputStreamReader(
+                            compressed ? new GZIPInputStream(bytes, BUFFER) : bytes, charset.newDecoder()),
+                    BUFFER);
+            text.mark(1);
+            if (text.read() != '\uFEFF') {
+                text.reset();
+            }
+            return text;
+        } catch (IOException e) {
+            bytes.close();
+            throw e;
+        }
+    }
+
+    static CsvParser parser(Reader text, Format format) throws IOException {
+        boolean backslash = format.escape() != null && format.escape() == '\\';
+        CsvParser parser = CSV.createParser(backslash ? new DoubledQuotes(text) : text);
+        parser.setSchema(
+                CsvSchema.emptySchema().withColumnSeparator(format.separator() == null ? ',' : format.separator()));
+        return parser;
+    }
+
+    /** Puts the next row's cells in the list, unless the text has ended. */
+    static boolean next(CsvParser parser, List<String> cells) throws IOException {
+        cells.clear();
+        boolean found = parser.nextToken() == JsonToken.START_ARRAY;
+        while (found && parser.nextToken() == JsonToken.VALUE_STRING) {
+            cells.add(parser.getText());
+        }
+        return found;
+    }
+
+    /** In the owner's terms, since a parser's own words may quote the data. */
+    static IOException explained(IOException failure, Format format, long line) {
+        if (failure instanceof CharacterCodingException) {
+            return new ImportException("it is not text in %s, at or after line %d. Save it as UTF-8, or %s"
+                    .formatted(
+                            format.encoding() == null ? "UTF-8" : format.encoding(),
+                            line,
+                            Format.advice("encoding", "its own, such as \"windows-1252\",")));
+        } else if (failure instanceof JsonProcessingException) {
+            return new ImportException(
+                    "it is not CSV at or after line %d, where a quote is out of place. If quotes are written as \\\", %s"
+                            .formatted(line, Format.advice("escape", "\"\\\\\"")));
+        } else if (failure instanceof ZipException || failure instanceof EOFException) {
+            return new ImportException("it is compressed, and is damaged or cut short");
+        }
+        return failure;
+    }
+
+    /** Within quotes, gives \" as "" and \\ as \. The parser's own escapes would also make N of \N, which is a null. */
+    private static final class DoubledQuotes extends Reader {
+        private final Reader text;
+        private boolean quoted;
+        private int pending = -1;
+
+        DoubledQuotes(Reader text) {
+            this.text = text;
+        }
+
+        @Override
+        public int read(char[] into, int from, int length) throws IOException {
+            for (int count = 0; count < length; count++) {
+                int next = next();
+                if (next < 0) {
+                    return count == 0 ? -1 : count;
+                }
+                into[from + count] = (char) next;
+            }
+            return length;
+        }
+
+        private int next() throws IOException {
+            int next = pending;
+            pending = -1;
+            if (next >= 0) {
+                return next;
+            }
+            next = text.read();
+            if (next == '\\' && quoted) {
+                int escaped = text.read();
+                pending = escaped == '\\' ? -1 : escaped;
+                return escaped == '"' ? '"' : '\\';
+            }
+            quoted ^= next == '"';
+            return next;
+        }
+
+        @Override
+        public void close() throws IOException {
+            text.close();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package org.larkspur.site.source;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.catalog.Column;
+
+/** Adds up a file's numbers, to tell a line of totals from a borrower. */
+final class Totals {
+    private static final Pattern LABEL = Pattern.compile(
+            "(?iu)(.* )?((sub-?)?total(s|e|es|t)?|totaal|sum|\\p{L}*summe|gesamt(ergebnis)?|итого|合計|合计)( .*)?:?");
+
+    /** The cells may be rounded for show, and their total not. */
+    private static final double LABELLED_TOLERANCE = 1e-3;
+
+    /** Without a label the numbers alone must leave no doubt: many of them, and a close match. */
+    private static final double TOLERANCE = 1e-6;
+
+    private static final int FEWEST_TERMS = 10;
+
+    private final List<FormatReader.Field> fields;
+    private final int[] numeric;
+    private final double[] sums;
+    private final double[] largest;
+    private final double[] runnerUp;
+    private final long[] lineOfLargest;
+    private final long[] terms;
+
+    Totals(List<FormatReader.Field> fields) {
+        this.fields = fields;
+        this.numeric = IntStream.range(0, fields.size())
+                .filter(at -> fields.get(at).kind() == Column.Kind.NUMBER)
+                .toArray();
+        this.sums = new double[fields.size()];
+        this.largest = new double[fields.size()];
+        this.runnerUp = new double[fields.size()];
+        this.lineOfLargest = new long[fields.size()];
+        this.terms = new long[fields.size()];
+    }
+
+    /** The row's first cell that is not empty, if it says "Total" or the like. */
+    static Optional<String> labelOf(List<String> texts) {
+        for (String text : texts) {
+            if (!text.isEmpty()) {
+                return mayBeLabel(text) && LABEL.matcher(text).matches() ? Optional.of(text) : Optional.empty();
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Spares most rows the pattern. */
+    private static boolean mayBeLabel(String text) {
+        if (!Character.isLetter(text.charAt(0))) {
+            return false;
+        }
+        String lower = text.toLowerCase(Locale.ROOT);
+        return lower.contains("tota") || lower.contains("sum") || lower.contains("gesamt") || lower.charAt(0) > 'ž';
+    }
+
+    void add(double[] cells, long line) {
+        for (int at : numeric) {
+            double size = Math.abs(cells[at]);
+            if (size > 0) {
+                sums[at] += cells[at];
+                terms[at]++;
+                if (size > runnerUp[at]) {
+                    rank(at, cells[at], line);
+                }
+            }
+        }
+    }
+
+    private void rank(int at, double value, long line) {
+        runnerUp[at] = Math.min(Math.abs(value), Math.abs(largest[at]));
+        if (Math.abs(value) > Math.abs(largest[at])) {
+            largest[at] = value;
+            lineOfLargest[at] = line;
+        }
+    }
+
+    /**
+     * Whether a row with a label is the table's line of totals, which ends it. A draft reads no numbers, and leaves it to
+     * the import to check them.
+     *
+     * @throws ImportException if it is neither that nor a borrower, as with a subtotal
+     */
+    boolean passesOver(String label, double[] cells, long line, boolean last) throws ImportException {
+        boolean addsUp = IntStream.of(numeric)
+                .anyMatch(at -> terms[at] > 2
+                        && Math.abs(cells[at]) > Math.abs(largest[at])
+                        && Math.abs(cells[at] - sums[at]) <= LABELLED_TOLERANCE * Math.abs(sums[at]));
+        boolean isLevel = fields.stream().anyMatch(field -> field.levels().contains(label));
+        boolean drafting = fields.stream().allMatch(FormatReader.Field::observes);
+        if (last && (addsUp || drafting)) {
+            return true;
+        } else if (isLevel || (!addsUp && !last)) {
+            return false;
+        }
+        throw new ImportException("line " + line + " looks like a line of totals or subtotals. Delete such lines");
+    }
+
+    /** Wherever it stands, and whatever it is called, a total is as large as the rest of its column together. */
+    void requireNone(long rows) throws ImportException {
+        for (int at : numeric) {
+            double size = Math.abs(largest[at]);
+            if (terms[at] > Math.max(FEWEST_TERMS, rows / 2)
+                    && size > 3 * runnerUp[at]
+                    && Math.abs(sums[at] - 2 * largest[at]) < TOLERANCE * size) {
+                throw new ImportException(
+                        "line %d looks like a line of totals: in column '%s' it has the sum of all the others. Delete it"
+                                .formatted(lineOfLargest[at], fields.get(at).name()));
+            }
+        }
+    }
+}

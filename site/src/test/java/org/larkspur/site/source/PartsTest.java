@@ -1,0 +1,92 @@
+package org.larkspur.site.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.site.source.Export.lines;
+import static org.larkspur.site.source.Export.parquet;
+import static org.larkspur.site.source.Export.write;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.id.DatasetName;
+
+/** Whatever looks like data is read or refused. */
+class PartsTest {
+    private static final String TABLE = lines("a|b", 30, i -> i + "|1");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void partsAreReadInOrderAndTheirRowsNumberedOn() throws Exception {
+        write(folder.resolve("loans.csv/part-0.csv"), "a;b\n1;2\n");
+        write(folder.resolve("loans.csv/part-1.csv"), "");
+        write(folder.resolve("loans.csv/part-2.csv"), "b;a\n4;3\n");
+        parquet(folder.resolve("loans.csv/part-3"), "SELECT 5 a, 6 b", "");
+        write(folder.resolve("loans.csv/_SUCCESS"), "");
+        write(folder.resolve("loans.csv/.part-0.csv.crc"), "crc");
+        assertThat(Export.in(folder).rows().values())
+                .containsExactly(List.of(1.0, 2.0), List.of(3.0, 4.0), List.of(5.0, 6.0));
+    }
+
+    @Test
+    void aPartitionIsAColumnUnlessAnotherSiteLacksIt() throws Exception {
+        Path parts = parquet(
+                folder.resolve("loans"),
+                "SELECT range AS key, 1 a, ['A+ / B', NULL][range % 2 + 1] grade FROM range(120)",
+                ", PARTITION_BY grade");
+        Export alone = Export.drafted(folder);
+        assertThat(alone.columns().getLast().levels()).containsExactly("A+ / B");
+        assertThat(alone.rows())
+                .hasSize(120)
+                .containsEntry(0L, List.of(1.0, 1.0))
+                .containsEntry(1L, List.of(1.0, Double.NaN));
+
+        Map<Path, SchemaFile> drafts =
+                SchemaDraft.of(List.of(parts, write(folder.resolve("b.csv"), "key,a\n1,2\n")), 50);
+        assertThat(Export.of(parts, drafts.get(parts)).columns()).containsExactly(Column.number("a"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            part-1.csv          | part-1.csv: it does not have the columns of part-0.csv
+            part-1.orc          | part-1.orc: it would be passed over
+            _delta_log/0.json   | not all its files may be current
+            _temporary/0/part-1 | has not finished
+            """)
+    void aFolderIsReadWholeOrNotAtAll(String name, String problem) throws IOException {
+        write(folder.resolve("loans/part-0.csv"), "a,c\n1,2\n");
+        write(folder.resolve("loans").resolve(name), TABLE);
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining(problem);
+    }
+
+    @Test
+    void aTextFileIsADatasetIfItHoldsATable() throws IOException {
+        write(folder.resolve("loans.txt"), TABLE);
+        write(folder.resolve("README.txt"), "Dear all,\nthe loans, as agreed.\nThey are as of March.\nRegards,\nAnn\n");
+        write(folder.resolve("docs/notes.md"), "None yet.\n");
+        assertThat(SourceFiles.in(folder)).containsOnlyKeys(new DatasetName("loans"));
+        assertThat(Export.in(folder).rows()).hasSize(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "labels.dat, labels.dat",
+        "labels, labels",
+        "backup/loans.csv, backup",
+        "2023/loans_2023.csv, 2023",
+        "q4/labels.csv, q4"
+    })
+    void aTableUnderAnyOtherNameIsRefused(String file, String named) throws IOException {
+        write(folder.resolve("loans.csv"), TABLE);
+        write(folder.resolve(file), TABLE);
+        assertThatThrownBy(() -> SourceFiles.in(folder)).hasMessageContaining(named + ": it would be passed over");
+    }
+}
