@@ -99,6 +99,26 @@ class UpCommandTest {
     }
 
     @Test
+    void passesOnAFolderOfPartsAndEachSitesOwnFormat() throws IOException {
+        write("data/bank/loans.csv", "key,x\n1,2.5\n");
+        write("data/union/loans/year=2024/part-0.csv", "key;x\n2;3,5\n");
+        upToTheLaunch().failed(Exit.USAGE, "union/loans with cells separated by ';', a decimal comma");
+        Path source = scratch.resolve("run/nodes/union/source");
+        SchemaFile schema = SchemaFile.in(source, "loans", SchemaFile.NONE);
+        assertThat(schema.format().decimal()).isEqualTo(',');
+        assertThat(SourceFiles.open(source.resolve("loans"), schema).columns()).containsExactly("x");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"loans.xml, it would be passed over", "Loans.csv, only by case"})
+    void leavesNoSiteOutOfADatasetThatItSeemsToHold(String name, String problem) throws IOException {
+        write("data/bank/loans.csv", "id\n7\n");
+        write("data/union/labels.csv", "id\n7\n");
+        write("data/union/" + name, "id\n7\n");
+        upToTheLaunch().failed(Exit.FAILED, name, problem);
+    }
+
+    @Test
     void letsOtherFilesLieAboveTheSites() throws IOException {
         write("data/bank/loans.csv", "id\n7\n");
         write("data/loans.csv", "id\n7\n");

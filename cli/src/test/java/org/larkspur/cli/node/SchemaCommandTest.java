@@ -26,6 +26,15 @@ class SchemaCommandTest {
     }
 
     @Test
+    void recordsHowAFolderOfPartsIsWritten() throws IOException {
+        Path parts = Files.createDirectory(folder.resolve("loans"));
+        Files.writeString(parts.resolve("part-0.csv"), "amount;due\n12,50 EUR;31.01.2024\n");
+        assertThat(Invocation.of("schema", parts).succeeded().out())
+                .contains("loans.format.json", "separated by ';', a decimal comma, the day before the month, amount in EUR");
+        assertThat(SchemaFile.in(folder, "loans", SchemaFile.NONE).format().decimal()).isEqualTo(',');
+    }
+
+    @Test
     void pointsOutTheFirstCellThatTheImportWouldRefuse() throws IOException {
         Path file = Files.writeString(folder.resolve("loans.csv"), "amount\n" + "1\n2\n-\n".repeat(60));
         Invocation.of("schema", file).failed(Exit.FAILED, file + ": column 'amount' is not a number in line 4");

@@ -1,5 +1,6 @@
 package org.larkspur.site.source;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import org.larkspur.algebra.catalog.Column;
 final class ColumnNames {
     private static final int MAX_COLUMNS = 16_384;
     private static final int ROWS_COMPARED = 1000;
+    private static final int CELLS_COMPARED = 200_000;
 
     /** As a spreadsheet shows them: $68,138.10, 12.5% or 01/27/2020. A range such as 30-59 is a likely name. */
     private static final Pattern FORMATTED_VALUE =
@@ -61,9 +63,9 @@ final class ColumnNames {
     void check(FormatReader reader) throws IOException {
         if (!reader.hasKeys()
                 && !exact.containsAll(reader.columns())
-                && (isRow(reader.columns()) || isLikeItsRows(reader))) {
+                && (isRow(reader.columns()) || (reader.format().headerLine() == null && isLikeItsRows(reader)))) {
             throw new ImportException(
-                    "its header may be a borrower's row: it has a number, a date or a cell's value in place of a column's name. Give every column a name or, if these are names, list them in a schema. If a title stands above the header, "
+                    "its header may be a borrower's row: it has a number, a date or a cell's value in place of a column's name. Give every column a name. If it has a header after all, "
                             + Format.advice("header_line", "the header's line"));
         }
         Set<String> seen = new HashSet<>();
@@ -96,12 +98,12 @@ final class ColumnNames {
     }
 
     /**
-     * A name that is unlike the numbers or dates below it shows a header. Without one, a name that looks like a cell, or
-     * that comes again in its column, shows that there is none.
+     * A name that is unlike the numbers or dates below it shows a header. Among text alone no name may look like a cell or
+     * come again below, and some column's values must repeat so much that its first cell would have come again.
      */
     private static boolean isLikeItsRows(FormatReader reader) throws IOException {
         Map<String, KindTally> below = new HashMap<>();
-        Set<String> recurring = new HashSet<>();
+        Map<String, Map<String, Integer>> counts = new HashMap<>();
         List<FormatReader.Field> fields = new ArrayList<>();
         for (String name : reader.columns()) {
             if (reader.storedKind(name) != Column.Kind.TEXT
@@ -110,21 +112,24 @@ final class ColumnNames {
                 return false;
             }
             KindTally tally = below.computeIfAbsent(name, _ -> new KindTally());
+            Map<String, Integer> seen = counts.computeIfAbsent(name, _ -> new HashMap<>());
             fields.add(FormatReader.Field.observing(name, text -> {
-                if (text.equals(name)) {
-                    recurring.add(name);
-                }
+                seen.merge(text, 1, Integer::sum);
                 tally.add(text);
             }));
         }
-        reader.scan(fields, rows -> rows < ROWS_COMPARED);
-        for (String name : reader.columns()) {
-            if (below.get(name).differsFrom(name) && !recurring.contains(name)) {
-                return false;
-            }
+        reader.scan(fields, rows -> rows < ROWS_COMPARED && rows * fields.size() < CELLS_COMPARED);
+        Predicate<String> recurs = name -> counts.get(name).containsKey(name);
+        if (reader.columns().stream().anyMatch(name -> below.get(name).differsFrom(name) && !recurs.test(name))) {
+            return false;
         }
         return reader.hasTitle()
-                || !recurring.isEmpty()
-                || reader.columns().stream().anyMatch(LIKE_A_CELL.asPredicate());
+                || reader.columns().stream().anyMatch(recurs.or(LIKE_A_CELL.asPredicate()))
+                || (!fields.isEmpty() && counts.values().stream().allMatch(ColumnNames::hasManyLoneValues));
+    }
+
+    private static boolean hasManyLoneValues(Map<String, Integer> counts) {
+        long lone = counts.values().stream().filter(count -> count == 1).count();
+        return lone > 2 && 20 * lone > counts.values().stream().mapToInt(Integer::intValue).sum();
     }
 }

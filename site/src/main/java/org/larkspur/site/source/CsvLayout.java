@@ -32,6 +32,9 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
     private static final int MOST_TITLE_LINES = 30;
 
     private static final Pattern OTHER_SEPARATOR = Pattern.compile("[;\\t|]");
+    /** DuckDB prefers the separator that gives the most columns, so it is not shown the commas of 1,5;2,5. */
+    private static final Pattern DECIMAL_COMMA =
+            Pattern.compile("(?m)(?<=^|[;\\t|])([^,;\\t|\\n]{0,24}\\d),(\\d[^,;\\t|\\n]{0,24})(?=$|[;\\t|])");
     /** Excel's way to name the separator. */
     private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)\"?sep=.\"?");
 
@@ -101,9 +104,9 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         Path sample = Files.createTempFile("larkspur", ".csv");
         try (Connection connection = DuckDb.connect();
                 Statement statement = connection.createStatement()) {
-            Files.writeString(sample, String.join("\n", lines) + "\n");
+            Files.writeString(sample, DECIMAL_COMMA.matcher(String.join("\n", lines) + "\n").replaceAll("$1$2"));
             try (ResultSet dialect = statement.executeQuery("SELECT Delimiter FROM sniff_csv(" + DuckDb.literal(sample)
-                    + ", null_padding = true, strict_mode = false, all_varchar = true, comment = '')")) {
+                    + ", null_padding = true, quote = '\"', all_varchar = true, comment = '')")) {
                 char found = dialect.next() ? dialect.getString(1).charAt(0) : ',';
                 return found == ',' ? null : found;
             }
@@ -148,7 +151,8 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         for (int at = 0; at < Math.min(rows.size(), MOST_TITLE_LINES); at++) {
             List<String> row = rows.get(at);
             long known = row.stream().filter(names::isKnown).count();
-            if (filled(row) > 0 && used.stream().allMatch(column -> has(row, column))) {
+            boolean isCaption = filled(row) <= 2 && known == 0 && row.getFirst().endsWith(":");
+ if (filled(row) > 0 && !isCaption && used.stream().allMatch(column -> has(row, column))) {
                 boolean isHeader = known > 0 || row.stream().noneMatch(ColumnNames::isValue);
                 return isHeader || rows.subList(0, at).stream().allMatch(above -> filled(above) == 0) ? at : 0;
             } else if (known > 1 || row.contains(RowSource.KEY)) {

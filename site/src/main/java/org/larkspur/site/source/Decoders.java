@@ -19,6 +19,7 @@ final class Decoders {
             "#null!");
 
     private static final int LONGEST_MISSING = 6;
+    private static final int DAYS_REMEMBERED = 4096;
 
     /** These may be levels, but among numbers and dates they too are missing cells. */
     private static final Set<String> MISSING_NUMBER = Set.of("?", ".", "None");
@@ -43,7 +44,7 @@ final class Decoders {
         FormatReader.Decoder decoder = switch (column.kind()) {
             case NUMBER -> numbers(column.name(), format);
             case BOOLEAN -> Decoders::flag;
-            case DATE -> text -> date(text, format);
+            case DATE -> remembering(text -> date(text, format));
             case TEXT -> {
                 FormatReader.Decoder bySpelling = bySpelling(column, rare);
                 yield stored == Column.Kind.NUMBER ? byValue(column, bySpelling) : bySpelling;
@@ -52,6 +53,21 @@ final class Decoders {
         return format.missing().isEmpty()
                 ? decoder
                 : text -> format.missing().contains(text) ? Double.NaN : decoder.decode(text);
+    }
+
+    /** A column has few different days, and parsing one costs as much as several numbers. */
+    private static FormatReader.Decoder remembering(FormatReader.Decoder decoder) {
+        Map<String, Double> seen = new HashMap<>();
+        return text -> {
+            Double value = seen.get(text);
+            if (value == null) {
+                value = decoder.decode(text);
+                if (seen.size() < DAYS_REMEMBERED) {
+                    seen.put(text, value);
+                }
+            }
+            return value;
+        };
     }
 
     private static FormatReader.Decoder numbers(String column, Format format) {

@@ -8,23 +8,29 @@ final class Floats {
     private static final double[] POWERS_OF_TEN =
             DoubleStream.iterate(1, power -> power * 10).limit(23).toArray();
 
-    private static final double LOG10_OF_2 = Math.log10(2);
+    /** In 4096ths. */
+    private static final int LOG10_OF_2 = 1233;
 
     private Floats() {}
 
     /** The decimal of fewest digits that gives this float. Printing and parsing it takes several times as long. */
     static double asWritten(float value) {
-        int places = 4 - (int) Math.floor(Math.getExponent(value) * LOG10_OF_2);
+        int places = 4 - (Math.getExponent(value) * LOG10_OF_2 >> 12);
         if (value == 0 || !Float.isFinite(value)) {
             return value;
         } else if (places >= 0 && places + 4 < POWERS_OF_TEN.length) {
             // From five or six digits, of which a float has one spelling at most, up to the nine that always suffice.
-            for (int more = 0; more <= 4; more++) {
+            // The misses are counted, since a branch on each would be mispredicted.
+            double slack = Math.ulp(value) / 2.0;
+            int misses = 0;
+            for (int more = 0; more < 4; more++) {
                 double power = POWERS_OF_TEN[places + more];
-                double decimal = Math.rint(value * power) / power;
-                if ((float) decimal == value) {
-                    return decimal;
-                }
+                double scaled = value * power;
+                misses += (int) (Double.doubleToRawLongBits(slack * power - Math.abs(scaled - Math.rint(scaled))) >>> 63);
+            }
+            double decimal = Math.rint(value * POWERS_OF_TEN[places + misses]) / POWERS_OF_TEN[places + misses];
+            if ((float) decimal == value) {
+                return decimal;
             }
         } else if (Math.abs(value) < 1 << 24 && value == Math.rint(value)) {
             return value;

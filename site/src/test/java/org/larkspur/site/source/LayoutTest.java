@@ -91,6 +91,12 @@ class LayoutTest {
         assertThatThrownBy(() -> drafted("site", text)).hasMessageContaining(problem);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a;b", "\"a\";\"b\""})
+    void decimalCommasDoNotOutvoteTheSeparator(String header) throws IOException {
+        assertThat(drafted("site", lines(header, 60, _ -> "1,5;2,5")).rows().values()).containsOnly(List.of(1.5, 2.5));
+    }
+
     @Test
     void aLevelCalledTotalAndAnAddressOfTwoLinesAreData() throws IOException {
         String text = lines(
@@ -122,6 +128,14 @@ class LayoutTest {
         assertThatThrownBy(() -> drafted("site", lines(row.replace("@", "0"), 60, i -> row.replace("@", "" + (i + 1)))))
                 .hasMessageContaining("a borrower's row")
                 .hasMessageNotContaining("7004829");
+    }
+
+    @Test
+    void textThatNeverRepeatsNeedsTheOwnersWordForItsHeader() throws IOException {
+        String names = lines("Ann Lee", 60, i -> "Borrower " + i);
+        assertThatThrownBy(() -> drafted("site", names)).hasMessageContainingAll("a borrower's row", "header_line");
+        write(folder.resolve("site/loans.format.json"), "{\"header_line\": 1}");
+        assertThat(drafted("site", names).rows()).hasSize(60);
     }
 
     @Test
