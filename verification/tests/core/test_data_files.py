@@ -68,6 +68,22 @@ def test_a_truncated_parquet_file_is_named(published, tmp_path):
     assert_publishes_nothing(published, tmp_path, "third.parquet")
 
 
+def test_both_commands_count_the_rows_and_need_a_flag_to_drop_most(published, tmp_path):
+    write_version(tmp_path, seed=3)
+    for file in tmp_path.glob("*.csv"):
+        header, *rows = file.read_text().splitlines()
+        file.write_text("\n".join([header, *rows[:60]]))
+    counts = f"{len(rows)} rows before, 60 now"
+    assert_publishes_nothing(published, tmp_path, counts, "--allow-dropped-rows")
+    config = published.folder / "nodes" / "lender-01" / "config.json"
+    assert counts in larkspur("publish", config, tmp_path, check=False).stderr
+
+    assert counts in larkspur("publish", "--allow-dropped-rows", config, tmp_path).stdout
+    write_version(tmp_path / "whole", seed=4)
+    assert f"60 rows before, {len(rows)} now" in published.command("publish", "lender-01", tmp_path / "whole").stdout
+    assert counts in published.command("publish", "--allow-dropped-rows", "lender-01", tmp_path).stdout
+
+
 def test_good_files_become_the_next_version(published, tmp_path):
     before = expect.completes(published.run(TOTALS, {}))
     totals = write_version(tmp_path, seed=2)

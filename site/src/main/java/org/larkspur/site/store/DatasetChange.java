@@ -39,7 +39,11 @@ record DatasetChange(DatasetName dataset, Optional<Footer> before, Footer after,
     }
 
     boolean dropsOverATenth() {
-        return 10 * dropped > rowsBefore();
+        return isOverATenth(dropped, rowsBefore());
+    }
+
+    static boolean isOverATenth(long dropped, long rows) {
+        return 10 * dropped > rows;
     }
 
     /** Such as "2,000 rows before, 2,300 now: 100 dropped, 400 added". */

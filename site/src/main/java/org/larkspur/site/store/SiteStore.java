@@ -44,6 +44,9 @@ public final class SiteStore implements AutoCloseable {
     private final ReentrantLock disks = new ReentrantLock();
 
     private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
+    /** They stay until a first version is served, so that a start that is refused is refused again. */
+    private List<Footer> unlisted = List.of();
+
     private boolean historyLags;
     private boolean untidy;
     private boolean closed;
@@ -72,7 +75,7 @@ public final class SiteStore implements AutoCloseable {
             List<Publication> recorded = store.archive.publications();
             if (recorded.isEmpty()) {
                 store.archive.requireUnused();
-                store.publish(firstVersion, DroppedRows.ALLOW);
+                store.publishFirst(firstVersion);
             } else {
                 store.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
             }
@@ -231,6 +234,22 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
+    private void publishFirst(Delivery delivery) throws IOException {
+        unlisted = directory.footers();
+        UnlistedTables earlier = new UnlistedTables(settings.folder(), unlisted);
+        publish(
+                _ -> {
+                    List<Part> parts = delivery.to(importer);
+                    for (Part part : parts) {
+                        earlier.requireMostRowsKept(
+                                part.dataset(),
+                                directory.find(part.table()).orElseThrow().footer());
+                    }
+                    return parts;
+                },
+                DroppedRows.ALLOW);
+    }
+
     private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {
         disks.lock();
         try {
@@ -378,6 +397,9 @@ public final class SiteStore implements AutoCloseable {
                 if (file.isPresent()) {
                     wanted.add(KeyHashes.idFor(file.get().footer().keys(), settings.siteSecret()));
                 }
+            }
+            if (served.isEmpty()) {
+                unlisted.forEach(footer -> wanted.add(footer.id()));
             }
             if (!archive.publications().equals(served)) {
                 archive.record(served);

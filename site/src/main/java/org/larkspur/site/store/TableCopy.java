@@ -14,12 +14,14 @@ import org.larkspur.site.source.RowSource;
 
 /** A table's file that is not being served: it can be checked, and read as rows to write the table again. */
 record TableCopy(Path path, Footer footer) implements RowSource {
-    /** Empty unless the file ends in that table's footer. The blocks are not checked yet. */
     static Optional<TableCopy> at(Path path, TableId table) {
+        return at(path).filter(copy -> copy.footer.id().equals(table));
+    }
+
+    /** Empty unless the file ends in a sound footer. The blocks are not checked yet. */
+    static Optional<TableCopy> at(Path path) {
         try (FileChannel file = FileChannel.open(path)) {
-            return Footer.of(file)
-                    .filter(footer -> footer.id().equals(table))
-                    .map(footer -> new TableCopy(path, footer));
+            return Footer.of(file).map(footer -> new TableCopy(path, footer));
         } catch (IOException _) {
             return Optional.empty();
         }

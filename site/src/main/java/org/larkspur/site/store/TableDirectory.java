@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.protocol.disk.Durable;
 
 /**
@@ -47,6 +48,18 @@ final class TableDirectory implements AutoCloseable {
         return find(id).isPresent() || !TableFile.failsItsChecks(pathOf(id))
                 ? Optional.empty()
                 : Optional.of(pathOf(id));
+    }
+
+    /** Of all the files here that end in a sound one. */
+    List<Footer> footers() throws IOException {
+        if (!Files.isDirectory(tables)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(tables)) {
+            return files.flatMap(file -> TableCopy.at(file).stream())
+                    .map(TableCopy::footer)
+                    .toList();
+        }
     }
 
     Path draftFolder() throws IOException {

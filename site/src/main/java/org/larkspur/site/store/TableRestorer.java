@@ -3,8 +3,10 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
@@ -19,6 +21,7 @@ final class TableRestorer {
     private final TableImporter importer;
     private final Secret keySecret;
 
+    private final Set<TableId> withoutCopy = new HashSet<>();
     private int partToScrub;
     private int blockToScrub;
     /** A large table's footer takes megabytes, so it is read once in a round. */
@@ -110,11 +113,14 @@ final class TableRestorer {
     /** A mark disk that is full is no reason to stop serving. The next scrub tries again. */
     private void mendCopy(Part part) {
         if (part.needsCopy()) {
-            LOG.warn("{} is missing or damaged, and is written again", archive.copyOf(part.table()));
             try {
                 archive.keepCopy(part.table(), directory.pathOf(part.table()));
+                withoutCopy.remove(part.table());
+                LOG.warn("{} was missing or damaged, and has been written again", archive.copyOf(part.table()));
             } catch (IOException e) {
-                LOG.error("Dataset '{}' has only one copy for now: {}", part.dataset(), e.toString());
+                if (withoutCopy.add(part.table())) {
+                    LOG.error("Dataset '{}' has only one copy for now: {}", part.dataset(), e.toString());
+                }
             }
         }
     }

@@ -166,6 +166,10 @@ public final class VersionArchive {
 
     /** Returns once the copy is on disk, and has been read back. */
     void keepCopy(TableId table, Path original) throws IOException {
+        // A copy that filled the disk would stop the site's other writes there, if only for a moment.
+        if (Files.getFileStore(files).getUsableSpace() < Files.size(original)) {
+            throw new IOException("%s has no room for a table of %d bytes".formatted(files, Files.size(original)));
+        }
         Durable.copy(original, copyOf(table));
         if (!holds(table)) {
             throw new IOException(copyOf(table) + " did not read back as it was written");

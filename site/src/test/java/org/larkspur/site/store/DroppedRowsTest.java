@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,19 @@ class DroppedRowsTest {
         try (SiteStore store = open(loans("key,a", 0, 60, "1"))) {
             assertThat(store.current().tables().get(Disks.LOANS).rows()).isEqualTo(1000);
         }
+    }
+
+    @Test
+    void aSiteThatStartsAnewOnAnOldExportSaysSoUntilItsStateIsDeleted() throws IOException {
+        Disks disks = new Disks(root);
+        open(loans("key,a", 0, 1000, "1")).close();
+        OrphanedFiles.delete(disks.marks(), Set.of());
+        Path old = loans("key,a", 0, 800, "1");
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> open(old)).hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
+        }
+        OrphanedFiles.delete(disks.state(), Set.of());
+        open(old).close();
     }
 
     private SiteStore open(Path folder) throws IOException {

@@ -1,0 +1,32 @@
+package org.larkspur.site.store;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.source.ImportException;
+
+/**
+ * What the state disk still holds when a site has lost its list of versions, and starts anew from {@code source_dir}. It is
+ * the only sign that this folder has an old or partial export. A table does not name its dataset, so columns are matched.
+ */
+record UnlistedTables(Path folder, List<Footer> footers) {
+    void requireMostRowsKept(DatasetName dataset, Footer fresh) throws ImportException {
+        Set<String> columns = Set.copyOf(fresh.schema().names());
+        long before = footers.stream()
+                .filter(old -> Set.copyOf(old.schema().names()).equals(columns))
+                .mapToLong(Footer::rows)
+                .min()
+                .orElse(0);
+        if (DatasetChange.isOverATenth(before - fresh.rows(), before)) {
+            throw new ImportException(String.format(
+                    Locale.ROOT,
+                    "source_dir gives '%s' %,d rows, but the site last had %,d with these columns. Put the data that was last published in source_dir. If the rows are meant to go, delete %s",
+                    dataset,
+                    fresh.rows(),
+                    before,
+                    folder));
+        }
+    }
+}
