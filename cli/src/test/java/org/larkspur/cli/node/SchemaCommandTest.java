@@ -30,8 +30,11 @@ class SchemaCommandTest {
         Path parts = Files.createDirectory(folder.resolve("loans"));
         Files.writeString(parts.resolve("part-0.csv"), "amount;due\n12,50 EUR;31.01.2024\n");
         assertThat(Invocation.of("schema", parts).succeeded().out())
-                .contains("loans.format.json", "separated by ';', a decimal comma, the day before the month, amount in EUR");
-        assertThat(SchemaFile.in(folder, "loans", SchemaFile.NONE).format().decimal()).isEqualTo(',');
+                .contains(
+                        "loans.format.json",
+                        "separated by ';', a decimal comma, the day before the month, amount in EUR");
+        assertThat(SchemaFile.in(folder, "loans", SchemaFile.NONE).format().decimal())
+                .isEqualTo(',');
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.larkspur.site.source;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
@@ -130,6 +130,8 @@ final class ColumnNames {
 
     private static boolean hasManyLoneValues(Map<String, Integer> counts) {
         long lone = counts.values().stream().filter(count -> count == 1).count();
-        return lone > 2 && 20 * lone > counts.values().stream().mapToInt(Integer::intValue).sum();
+        return lone > 2
+                && 20 * lone
+                        > counts.values().stream().mapToInt(Integer::intValue).sum();
     }
 }

@@ -104,7 +104,9 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         Path sample = Files.createTempFile("larkspur", ".csv");
         try (Connection connection = DuckDb.connect();
                 Statement statement = connection.createStatement()) {
-            Files.writeString(sample, DECIMAL_COMMA.matcher(String.join("\n", lines) + "\n").replaceAll("$1$2"));
+            Files.writeString(
+                    sample,
+                    DECIMAL_COMMA.matcher(String.join("\n", lines) + "\n").replaceAll("$1$2"));
             try (ResultSet dialect = statement.executeQuery("SELECT Delimiter FROM sniff_csv(" + DuckDb.literal(sample)
                     + ", null_padding = true, quote = '\"', all_varchar = true, comment = '')")) {
                 char found = dialect.next() ? dialect.getString(1).charAt(0) : ',';
@@ -152,7 +154,7 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
             List<String> row = rows.get(at);
             long known = row.stream().filter(names::isKnown).count();
             boolean isCaption = filled(row) <= 2 && known == 0 && row.getFirst().endsWith(":");
- if (filled(row) > 0 && !isCaption && used.stream().allMatch(column -> has(row, column))) {
+            if (filled(row) > 0 && !isCaption && used.stream().allMatch(column -> has(row, column))) {
                 boolean isHeader = known > 0 || row.stream().noneMatch(ColumnNames::isValue);
                 return isHeader || rows.subList(0, at).stream().allMatch(above -> filled(above) == 0) ? at : 0;
             } else if (known > 1 || row.contains(RowSource.KEY)) {

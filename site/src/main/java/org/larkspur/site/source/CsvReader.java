@@ -94,7 +94,7 @@ final class CsvReader extends FormatReader {
         void run() throws IOException {
             List<String> texts = new ArrayList<>();
             List<String> held = new ArrayList<>();
-            long line = layout.linesAbove() + 1;
+            long line = layout.linesAbove() + 1L;
             long heldLine = 0;
             try (BufferedReader text = TextFile.open(file, format());
                     CsvParser parser = TextFile.parser(text, format())) {

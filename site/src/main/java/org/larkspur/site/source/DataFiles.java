@@ -25,6 +25,10 @@ final class DataFiles {
             + "|jsonl|ndjson|sqlite3?|duckdb|mdb|accdb|dbf|rds|rda|rdata|pkl|h5|np[yz]";
     private static final Pattern DATA = Pattern.compile("(?i).*\\.(" + TABLES + "|gz|bz2|xz|zst|zip|7z|rar|tar|tgz)");
 
+    /** Notes, programs and logs, whose lines may have commas as regularly as a table's. */
+    private static final Pattern NO_DATA = Pattern.compile(
+            "(?i)(readme|licen[cs]e|sha\\d*sums|md5sums).*|.*\\.(md|sql|py|r|dml|sas|sh|log|ya?ml|toml|html?|md5|sha\\d*|(schema|rare|format)\\.json)");
+
     /** Warehouses name their parts like 000000_0, or 0001_part_00.gz. */
     private static final Pattern BARE_PART = Pattern.compile("[^.]*\\d[^.]*(\\.gz)?");
 
@@ -108,8 +112,11 @@ final class DataFiles {
         return file.getFileName().toString();
     }
 
-    /** Only ASCII matters here, so any encoding will do, and UTF-16 once its zeros are gone. */
+    /** Only ASCII matters here, so any encoding will do, and UTF-16 once its zeros are gone. Empty if the name rules out data. */
     private static String head(Path file) throws IOException {
+        if (NO_DATA.matcher(name(file)).matches()) {
+            return "";
+        }
         try (InputStream bytes = Files.newInputStream(file)) {
             return new String(bytes.readNBytes(HEAD_BYTES), StandardCharsets.ISO_8859_1).replace("\0", "");
         }
@@ -136,6 +143,7 @@ final class DataFiles {
                 .filter(line -> !line.isBlank())
                 .toList();
         return lines.size() >= 3
+                && !head.startsWith("{")
                 && ",;\t|".chars().anyMatch(separator -> {
                     Map<Long, Long> widths = lines.stream()
                             .collect(Collectors.groupingBy(

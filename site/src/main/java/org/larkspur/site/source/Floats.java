@@ -15,7 +15,7 @@ final class Floats {
 
     /** The decimal of fewest digits that gives this float. Printing and parsing it takes several times as long. */
     static double asWritten(float value) {
-        int places = 4 - (Math.getExponent(value) * LOG10_OF_2 >> 12);
+        int places = 4 - ((Math.getExponent(value) * LOG10_OF_2) >> 12);
         if (value == 0 || !Float.isFinite(value)) {
             return value;
         } else if (places >= 0 && places + 4 < POWERS_OF_TEN.length) {
@@ -26,7 +26,8 @@ final class Floats {
             for (int more = 0; more < 4; more++) {
                 double power = POWERS_OF_TEN[places + more];
                 double scaled = value * power;
-                misses += (int) (Double.doubleToRawLongBits(slack * power - Math.abs(scaled - Math.rint(scaled))) >>> 63);
+                misses +=
+                        (int) (Double.doubleToRawLongBits(slack * power - Math.abs(scaled - Math.rint(scaled))) >>> 63);
             }
             double decimal = Math.rint(value * POWERS_OF_TEN[places + misses]) / POWERS_OF_TEN[places + misses];
             if ((float) decimal == value) {

@@ -94,7 +94,8 @@ class LayoutTest {
     @ParameterizedTest
     @ValueSource(strings = {"a;b", "\"a\";\"b\""})
     void decimalCommasDoNotOutvoteTheSeparator(String header) throws IOException {
-        assertThat(drafted("site", lines(header, 60, _ -> "1,5;2,5")).rows().values()).containsOnly(List.of(1.5, 2.5));
+        assertThat(drafted("site", lines(header, 60, _ -> "1,5;2,5")).rows().values())
+                .containsOnly(List.of(1.5, 2.5));
     }
 
     @Test

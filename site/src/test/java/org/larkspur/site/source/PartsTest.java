@@ -71,7 +71,8 @@ class PartsTest {
     void aTextFileIsADatasetIfItHoldsATable() throws IOException {
         write(folder.resolve("loans.txt"), TABLE);
         write(folder.resolve("README.txt"), "Dear all,\nthe loans, as agreed.\nThey are as of March.\nRegards,\nAnn\n");
-        write(folder.resolve("docs/notes.md"), "None yet.\n");
+        write(folder.resolve("docs/notes.md"), "| column | meaning |\n".repeat(9));
+        write(folder.resolve("export.json"), "{\"columns\": [\n" + "{\"a\": 1, \"b\": 2},\n".repeat(9) + "{}]}");
         assertThat(SourceFiles.in(folder)).containsOnlyKeys(new DatasetName("loans"));
         assertThat(Export.in(folder).rows()).hasSize(30);
     }

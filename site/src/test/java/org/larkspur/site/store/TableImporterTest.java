@@ -1,0 +1,37 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TableImporterTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aFormatHoldsForLaterVersionsAndAcrossARestart() throws Exception {
+        Disks disks = new Disks(root);
+        Path first = parts("first", "1,5;7");
+        Files.writeString(first.resolve("loans.format.json"), "{\"decimal\": \",\"}");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(1.5);
+        }
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            store.publish(parts("next", "1.234;7"));
+            assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(1234);
+        }
+    }
+
+    private Path parts(String version, String row) throws IOException {
+        Path folder = Files.createDirectories(root.resolve(version).resolve("loans"));
+        for (String part : new String[] {"part-0.csv", "part-1.csv"}) {
+            Files.writeString(folder.resolve(part), "a;b\n" + (row + "\n").repeat(40));
+        }
+        return folder.getParent();
+    }
+}
