@@ -120,7 +120,7 @@ final class NodeChecks {
     private static long sizeOf(Path folder) throws IOException {
         long bytes = 0;
         for (DataFile file : DataFile.inSiteFolder(folder)) {
-            bytes += Files.size(file.path());
+            bytes += file.bytes();
         }
         return bytes;
     }

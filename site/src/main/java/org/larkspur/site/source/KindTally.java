@@ -151,7 +151,8 @@ final class KindTally {
     boolean differsFrom(String text) {
         KindTally one = new KindTally();
         one.add(text);
-        return 2 * wordCells() < cells()
+        return holdsValues()
+                && wordCells() < cells()
                 && one.cells() > 0
                 && one.counts[usualValue().ordinal()] == 0;
     }

@@ -1,15 +1,17 @@
 package org.larkspur.site.source;
 
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -17,6 +19,7 @@ import org.larkspur.algebra.catalog.Column;
 /** A folder of files with the same columns, as Spark and warehouses write. A folder such as year=2024 adds a column. */
 final class PartsReader extends FormatReader {
     private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
+    private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})+");
 
     /** @param partition the cells that its folders' names give to each of its rows */
     private record Part(Path name, FormatReader reader, Map<String, String> partition) {
@@ -77,8 +80,9 @@ final class PartsReader extends FormatReader {
     }
 
     private static String unescaped(String name) {
-        return URLDecoder.decode(
-                name.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+        return ESCAPES.matcher(name)
+                .replaceAll(run -> Matcher.quoteReplacement(
+                        new String(HexFormat.of().withPrefix("%").parseHex(run.group()), StandardCharsets.UTF_8)));
     }
 
     @Override
