@@ -68,7 +68,7 @@ def test_a_truncated_parquet_file_is_named(published, tmp_path):
     assert_publishes_nothing(published, tmp_path, "third.parquet")
 
 
-def test_both_commands_count_the_rows_and_need_a_flag_to_drop_most(published, tmp_path):
+def test_both_commands_count_the_rows_and_need_a_flag_to_drop_most(published, tmp_path, tmp_path_factory):
     write_version(tmp_path, seed=3)
     for file in tmp_path.glob("*.csv"):
         header, *rows = file.read_text().splitlines()
@@ -79,8 +79,9 @@ def test_both_commands_count_the_rows_and_need_a_flag_to_drop_most(published, tm
     assert counts in larkspur("publish", config, tmp_path, check=False).stderr
 
     assert counts in larkspur("publish", "--allow-dropped-rows", config, tmp_path).stdout
-    write_version(tmp_path / "whole", seed=4)
-    assert f"60 rows before, {len(rows)} now" in published.command("publish", "lender-01", tmp_path / "whole").stdout
+    whole = tmp_path_factory.mktemp("whole")
+    write_version(whole, seed=4)
+    assert f"60 rows before, {len(rows)} now" in published.command("publish", "lender-01", whole).stdout
     assert counts in published.command("publish", "--allow-dropped-rows", "lender-01", tmp_path).stdout
 
 
