@@ -31,16 +31,24 @@ It prefers the separator that gives most columns, and so took the commas of `1,5
 separated by commas never does. Its count of lines to skip missed a title that was padded with commas, so the header is found here.
 The CSV parser's own escapes would turn `\N` into `N`, so backslashes are undone only within quotes.
 
-All 229 tables give the same cells as before, or the same refusal (two do).
+With commas, 226 tables give the same cells as before, and two are refused as before. The last, one column of distinct texts, now needs `header_line`.
 
 ## Parquet's floats
 
 A 32-bit 0.8 is now the double 0.8, as in its owner's CSV export. Rounding to five to nine digits finds the shortest decimal without printing it, and a test compares that with `Float.toString`.
-FLOATS
+It takes 14 ns a cell in a loop by itself. Testing each length by a division took 17.
 
 ## Speed
 
-SPEED
+The whole import of 1.5 million rows, in seconds of processor time, old and new in turn on three cores of a busy machine. The first two give the same table to the bit.
+
+| File | Before | After |
+|---|---|---|
+| CSV, 224 MB, 19 columns, 7 runs | 6.7 (6.0 to 7.7) | 6.7 (6.0 to 8.8) |
+| the same as Parquet, 3 runs | 4.8 (4.1 to 5.1) | 5.0 (4.2 to 5.3) |
+| Parquet, 16 columns of 32-bit floats, 3 runs | 4.0 (3.9 to 4.1) | 4.9 (4.7 to 5.0) |
+
+The checks of each CSV line seemed to cost up to a fifth at first, though the runs varied as much. Remembering the days that a column has already parsed is meant to pay for them. The floats' fifth is the price of the right answer.
 
 ## Left open
 
