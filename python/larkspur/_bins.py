@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import groupby
 from numbers import Real
 from typing import Any
 
@@ -80,7 +79,7 @@ def common_bins(bins: Iterable[Bin]) -> list[Bin]:
 def indicators(values: str, bins: Sequence[Bin]) -> str:
     """DML with a 0/1 column for each bin."""
     if not any(part.is_interval for part in bins):
-        return _dml.cbind(_any_level(values, part) for part in bins)
+        return _level_indicators(values, bins)
     within = f'outer({values}, {_dml.row(part.upper for part in bins)}, "<=")'
     lowest = [part.lower == -math.inf for part in bins]
     if not all(lowest):
@@ -128,18 +127,19 @@ def equal_shares(counts: Sequence[float], most: int) -> list[slice]:
     return groups
 
 
+def _level_indicators(values: str, bins: Sequence[Bin]) -> str:
+    """Levels that all the bins share are named once, or a large pool that is tried with each host would overfill a script."""
+    shared = set.intersection(*(set(part.codes) for part in bins))
+    own = [Bin(codes=tuple(code for code in part.codes if code not in shared), missing=part.missing) for part in bins]
+    if not shared or Bin() in own:
+        return _dml.cbind(_any_level(values, part) for part in bins)
+    return f"({_dml.cbind(_any_level(values, part) for part in own)} | {_dml.is_any(values, sorted(shared))})"
+
+
 def _any_level(values: str, part: Bin) -> str:
     tests = [f"is.nan({values})"] * part.missing
-    for _, run in groupby(enumerate(part.codes), key=lambda pair: pair[1] - pair[0]):
-        first, *others = (_dml.number(code) for _, code in run)
-        tests.append(f"{values} >= {first} & {values} <= {others[-1]}" if others else f"{values} == {first}")
-    return _any_of(tests)
-
-
-def _any_of(tests: Sequence[str]) -> str:
-    """Balanced, since a script may chain only so many operators."""
-    middle = len(tests) // 2
-    return f"({' | '.join(tests if len(tests) <= 8 else map(_any_of, (tests[:middle], tests[middle:])))})"
+    tests += [_dml.is_any(values, part.codes)] if part.codes else []
+    return tests[0] if len(tests) == 1 else f"({' | '.join(tests)})"
 
 
 def _edge(value: float, kind: str) -> str:

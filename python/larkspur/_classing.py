@@ -76,14 +76,14 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
     yield from survey.at_sites_of(variable, lambda own: _check_classes(own, variable, classes))
     values = survey.selection.values(variable)
     if variable.kind == "text":
-        values = survey.selection.define(f"({values} == {_dml.number(list(classes.values())[1])})")
+        values = survey.selection.define(_dml.is_any(values, list(classes.values())[1:]))
     [events] = yield from ask(Question(f"colSums({values})"))
     return Label(name, values, list(classes), events, survey.selection.sites(variable))
 
 
 def _check_classes(survey: Survey, variable: Variable, classes: dict[Any, float]) -> Task[None]:
     name, raw = variable.name, survey.selection.values(variable)
-    no, yes = (f"({raw} == {_dml.number(code)})" for code in classes.values())
+    no, yes = (_dml.is_any(raw, [code]) for code in classes.values())
     missing, neither, *sides = yield from ask(probe(_dml.cbind([f"is.nan({raw})", f"(!({no} | {yes}))", no, yes]), 4))
     if missing != 0:
         raise errors.ScriptError(f"the label '{name}' has missing values", variable.hint_to_filter)

@@ -1,7 +1,33 @@
-"""Numbers as DML, written exactly."""
+"""Numbers and names as DML, written exactly."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Self
+
+ESCAPES = str.maketrans({"\\": "\\\\", '"': '\\"', "\n": "\\n", "\r": "\\r", "\t": "\\t"})
+
+
+class Text(str):
+    """The DML of a text column, with its levels by their codes."""
+
+    levels: Mapping[float, str]
+
+    def __new__(cls, dml: str, levels: Mapping[float, str]) -> Self:
+        text = super().__new__(cls, dml)
+        text.levels = levels
+        return text
+
+
+def string(text: str) -> str:
+    return f'"{text.translate(ESCAPES)}"'
+
+
+def is_any(values: str, codes: Sequence[float]) -> str:
+    """Tests for some of a column's values. A level goes by its name, since a later publication may shift its code."""
+    if not isinstance(values, Text):
+        return f"({' | '.join(f'{values} == {number(code)}' for code in codes)})"
+    names = [string(values.levels[code]) for code in codes]
+    return f"({values} == {names[0]})" if len(names) == 1 else f"is.element({values}, list({', '.join(names)}))"
 
 
 def number(value: float) -> str:

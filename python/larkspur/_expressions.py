@@ -112,7 +112,15 @@ class Term:
                 return f"fold({k}, {seed}, {rows()})"
             case "site", _:
                 raise ValueError("site(...) belongs in a filter, once, alone or joined to the rest by `and`")
-        return OPERATORS[self.operator][0].format(*(operand.dml(column, rows) for operand in self.operands))
+        # A constant beside a text column is a level's code, and the script gets its name.
+        levels = next((one.operands[0].levels for one in self.operands if one.kind == "text"), None)
+        operands = [
+            _dml.string(levels[int(one.operands[0]) - 1])
+            if levels and one.operator == "constant"
+            else one.dml(column, rows)
+            for one in self.operands
+        ]
+        return OPERATORS[self.operator][0].format(*operands)
 
     def values(self, columns: Mapping[str, Matrix]) -> Any:
         match self.operator, self.operands:

@@ -1,10 +1,9 @@
 """Turns names of datasets and columns, and a cohort filter, into the DML that reads them."""
 
-import json
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from . import errors
+from . import _dml, errors
 from ._expressions import Term, chain, condition, finite, parse, spelled
 from .catalog import Column, Dataset, Holding, suggestion
 
@@ -75,7 +74,7 @@ class Selection:
         conditions = [] if where is None else self._filter(where).conjuncts()
         site = next((one for one in conditions if one.operator == "site"), None)
         self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
-        self._range = "" if site is None else _range_of(self.holdings[0])
+        self._site = None if site is None else self.holdings[0].site
         conditions = [one for one in conditions if one is not site]
         self._conditions = [one for one in conditions if beside is None or self._sites(one) <= self.sites(beside)]
         self._cohort = self._define(self._dml(chain("And", self._conditions)), "cohort") if self._conditions else None
@@ -109,7 +108,7 @@ class Selection:
         name = variable.values(self) if isinstance(variable, Computed) else self._on_cohort(self._dml(variable.term))
         if variable.kind == "date":
             self._dates.add(name)
-        return name
+        return _dml.Text(name, variable.levels) if variable.kind == "text" else name
 
     def as_numbers(self, values: str) -> str:
         """A script may not compare dates with a number such as 20200101, but may compare their days with any."""
@@ -130,7 +129,7 @@ class Selection:
         return not all(self._sites(one) <= self.sites(variable) for one in self._conditions)
 
     def size(self) -> str:
-        return f"nrow({self._on_cohort(f'{self._read(self.dataset.name)}[, 1]')})"
+        return f"nrow({self._on_cohort(self._column_dml(self.dataset.columns[0]))})"
 
     def define(self, dml: str) -> str:
         return self._define(dml, "value")
@@ -168,20 +167,23 @@ class Selection:
 
     def _read(self, dataset: str) -> str:
         self.datasets_read.add(dataset)
-        return self._define(f"read({json.dumps(dataset, ensure_ascii=False)}){self._range}", "data")
+        sites = [held.site for held in self._catalog[dataset].federation_map]
+        # A site that holds all the borrowers has no part of a dataset at other sites to choose.
+        is_whole = self._site not in sites and self.holdings == self.dataset.federation_map
+        rows = "" if self._site is None or is_whole else f"[{_dml.string(self._site)}, ]"
+        return self._define(f"read({_dml.string(dataset)}){rows}", "data")
 
     def _dml(self, term: Term) -> str:
         for column in term.columns():
             self._require_same_coding(column)
+        return term.dml(self._column_dml, lambda: self._read(self.dataset.name))
 
-        def column_dml(name: str) -> str:
-            dataset, column = self._find(name)
-            return f"{self._read(dataset)}[, {self._catalog[dataset].position(column)}]"
-
-        return term.dml(column_dml, lambda: self._read(self.dataset.name))
+    def _column_dml(self, name: str) -> str:
+        dataset, column = self._find(name)
+        return f"{self._read(dataset)}[, {_dml.string(column)}]"
 
     def _require_same_coding(self, column: Column) -> None:
-        """A fitted model holds codes, which mean something else under another schema."""
+        """A fitted model has a bin for each level that it knew, and none for a new one."""
         found = self._column(column.name)
         if (found.kind, tuple(found.levels)) != (column.kind, tuple(column.levels)):
             raise ValueError(f"'{column.name}' has another kind or other levels in '{self.dataset.name}' than before")
@@ -211,8 +213,3 @@ class Selection:
                 f"To see it by itself, give '{holder.name}' as the dataset.",
             )
         return holder.name, column
-
-
-def _range_of(held: Holding) -> str:
-    """A site's whole range is the only one that a script may take by position."""
-    return f"[{held.first_row + 1}:{held.first_row + held.rows}, ]"

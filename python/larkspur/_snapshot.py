@@ -35,7 +35,7 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
 
 
 class Snapshot:
-    """The catalog as one call read it. The call's scripts take positions, codes and row ranges from it.
+    """The catalog as one call read it. The call's scripts take their columns, levels and sites from it.
 
     So all of the call's jobs go through `run`, which gives out no result of any other version.
     """

@@ -123,7 +123,7 @@ class Survey:
         script = (
             PROBE
             + self.selection.script()
-            + f"answers = {_dml.cbind(parts)}\n".replace(", probe(", ",\n  probe(")
+            + "answers = cbind(\n  " + ",\n  ".join(parts) + ")\n"
             + "kinds = is.nan(answers) + 2 * (answers == Inf) + 3 * (answers == -Inf)\n"
             + 'write(rbind(ifelse(kinds == 0, answers, 0), kinds), "answers")\n'
         )

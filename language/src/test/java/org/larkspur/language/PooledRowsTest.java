@@ -3,6 +3,7 @@ package org.larkspur.language;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,10 @@ import org.larkspur.language.value.Datasets;
 /** What stays at the sites on a cluster is borrowers' rows in a pooled run too, whichever function made it. */
 class PooledRowsTest {
     private static final Datasets.Pooled WITH_OWN_KEYS = new Datasets.Pooled(name -> new Datasets.Whole(
-            SmallConsortium.DATA.get(name), SmallConsortium.CATALOG.map(name).schema(), Optional.of(name.name())));
+            SmallConsortium.DATA.get(name),
+            SmallConsortium.CATALOG.map(name).schema(),
+            Optional.of(name.name()),
+            List.of()));
 
     @ParameterizedTest
     @ValueSource(strings = {"[R, D, V] = svd(X)", "[U, D, R] = svd(t(X))", "R = fold(3, 1, X)"})

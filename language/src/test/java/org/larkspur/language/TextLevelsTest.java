@@ -31,13 +31,13 @@ class TextLevelsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             X = replace(target = X, pattern = NaN, replacement = 3) | sum(table(X[, 'home'], X[, 'past'])) | 4
             X = replace(target = X, pattern = NaN, replacement = 2) | sum(X[, 'home'] == 'rent')           | 2
-            X[, 'home'] = X[, 'past'] + 2                           | sum(table(X[, 'home'], X[, 'past'])) | 4
+            X[, 'home'] = X[, 'past'] + 0 + 2                       | sum(table(X[, 'home'], X[, 'past'])) | 4
             X[, 'home'] = X[, 'past']                               | sum(X[, 'home'] == 'rent')           | 3
-            X[, 'home'] = 2 * X[, 'home']                           | sum(X[, 'past'] == 'family')         | 1
+            X[, 'home'] = 2 * (X[, 'home'] + 0)                     | sum(X[, 'past'] == 'family')         | 1
             X[, 'home'] = X[, 'past']                               | sum(X[, 'home'] == X[, 'past'])      | 4
             h = ifelse(X[, 3] > 18262, X[, 'past'], X[, 'past'])    | sum(h == 'rent')                     | 3
             h = ifelse(is.na(X[, 'home']), 3, X[, 'home'])          | sum(table(h, X[, 'past']))           | 4
-            h = ifelse(TRUE, X[, 'past'], X[, 'home'])              | sum(h)                               | 6
+            h = ifelse(TRUE, X[, 'past'], X[, 'home'])              | sum(h + 0)                           | 6
             X = max(X, X)                                           | sum(X[, 'past'] == 'family')         | 1
             """)
     void levelsFollowTheCodes(String change, String count, double expected) {

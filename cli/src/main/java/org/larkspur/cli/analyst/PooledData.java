@@ -105,7 +105,8 @@ final class PooledData {
                 map.schema(),
                 map.hasKeys()
                         ? Optional.of(HexFormat.of().formatHex(Sha256.begin().digest(keys.array())))
-                        : Optional.empty());
+                        : Optional.empty(),
+                map.holdings());
     }
 
     /** Fills in one site's rows, in the order of their keys, or of the file if it has none. Two sites may use the same key. */

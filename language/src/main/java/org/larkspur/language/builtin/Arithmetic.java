@@ -36,6 +36,7 @@ final class Arithmetic {
                 default -> library.define(namesOf(function), "X", call -> unary(call, function, "X"));
             }
         }
+        library.define(LevelCodes.AS_NUMBERS, "x, y", 1, call -> operator(call, BinaryOp.ADD));
         library.define("%*%", "x, y", call -> MatrixProduct.times(call.graph(), call.value("x"), call.value("y")));
         library.define("ifelse", "test, yes, no", Arithmetic::ifElse);
         library.define("outer", "x, y, op", Arithmetic::outer);
@@ -136,7 +137,7 @@ final class Arithmetic {
             case Filled one when no instanceof Rows other -> standsBeside(one, other);
             default -> false;
         };
-        return fit && Naming.haveSameLevels(List.of(yes, no));
+        return fit && Naming.haveSameLevels(List.of(yes, no)) && CodedColumns.faceEachOther(yes, no);
     }
 
     private static boolean standsBeside(Filled constant, Rows rows) {

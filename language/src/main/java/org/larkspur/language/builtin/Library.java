@@ -30,6 +30,7 @@ public final class Library {
         Conversions.defineIn(this);
         InputOutput.defineIn(this);
         Naming.defineIn(this);
+        LevelSets.defineIn(this);
         Resampling.defineIn(this);
         LoopRanges.defineIn(this);
         Unimplemented.defineIn(this);

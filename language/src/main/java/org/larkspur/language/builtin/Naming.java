@@ -79,7 +79,7 @@ public final class Naming {
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);
         };
-        Value named = labels.on(result);
+        Value named = CodedColumns.after(call, operands, result, labels.on(result));
         for (List<Column> axis :
                 List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
             if (given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
@@ -106,7 +106,7 @@ public final class Naming {
     static Value compare(Call call, Value column, String text, Function<Central, Value> comparison) {
         String name = Labels.of(column).only().map(Column::name).orElse("");
         List<String> levels = levelsOf(column);
-        double code = levels.isEmpty() ? Dates.parse(text) : levels.indexOf(text) + 1;
+        double code = levels.isEmpty() ? Dates.parse(text) : codeOf(column, text);
         if (levels.isEmpty() && Double.isNaN(code)) {
             throw Errors.script(
                     "a matrix is compared with '" + text + "', which is not a date such as 2024-01-31",
@@ -118,12 +118,20 @@ public final class Naming {
                             .formatted(BigDecimal.valueOf(code)
                                     .stripTrailingZeros()
                                     .toPlainString()));
-        } else if (!levels.isEmpty() && code == 0) {
-            throw Errors.script(
-                    "column '%s' has no level '%s'".formatted(name, text), "Its levels are " + some(levels) + ".");
         }
         Value result = comparison.apply(Central.number(code));
         return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
+    }
+
+    static int codeOf(Value column, String level) {
+        Column own = Labels.of(column).only().orElseThrow();
+        int code = own.levels().indexOf(level) + 1;
+        if (code == 0) {
+            throw Errors.script(
+                    "column '%s' has no level '%s'".formatted(own.name(), level),
+                    "Its levels are " + some(own.levels()) + ".");
+        }
+        return code;
     }
 
     /**
@@ -191,7 +199,7 @@ public final class Naming {
             // A single column is repeated across. Other widths that do not fit are the operator's to refuse.
             List<List<String>> levels = axes.stream()
                     .filter(axis -> axis.size() == 1 || axis.size() == width)
-                    .map(axis -> axis.get(at % axis.size()).levels())
+                    .map(axis -> CodedColumns.levelsOf(axis.get(at % axis.size())))
                     .filter(own -> !own.isEmpty())
                     .distinct()
                     .toList();
@@ -243,7 +251,7 @@ public final class Naming {
     }
 
     static List<String> levelsOf(Value column) {
-        return Labels.of(column).only().map(Column::levels).orElse(List.of());
+        return Labels.of(column).only().map(CodedColumns::levelsOf).orElse(List.of());
     }
 
     /** The names that a parameter gives as a list of strings, or else the axis's own. */
@@ -273,7 +281,7 @@ public final class Naming {
     /** A column loses its levels to a code beyond them, or {@code table} would leave those rows out. */
     private static List<Column> afterReplacing(Call call, List<Column> axis) {
         return axis.stream()
-                .map(column -> column.kind() == Column.Kind.TEXT
+                .map(column -> !CodedColumns.levelsOf(column).isEmpty()
                                 && call.number("replacement") > column.levels().size()
                         ? Column.number(column.name())
                         : column)
@@ -333,7 +341,7 @@ public final class Naming {
                     .reserve(Labels.cellsOf(levels, levels * column.name().length()));
         });
         return codes.only().stream()
-                .flatMap(column -> column.levels().stream()
+                .flatMap(column -> CodedColumns.levelsOf(column).stream()
                         .map(level -> Column.number(qualified ? column.name() + "=" + level : level)))
                 .toList();
     }
@@ -354,7 +362,7 @@ public final class Naming {
         return texts;
     }
 
-    private static String some(List<String> names) {
+    static String some(List<String> names) {
         return names.size() <= MOST_NAMES_IN_A_MESSAGE
                 ? names.toString()
                 : "%s and %d more"

@@ -3,6 +3,7 @@ package org.larkspur.language.builtin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -101,7 +102,7 @@ final class Rearranging {
                         old.cols(),
                         cols.within(call.graph(), old.cols().size(), "names"),
                         Labels.of(value).cols());
-        return new Labels(Naming.plain(old.rows()), columns).on(result);
+        return CodedColumns.afterAssigning(call, rows, cols, new Labels(Naming.plain(old.rows()), columns).on(result));
     }
 
     private static Span.Range range(Call call, Items items) {
@@ -118,6 +119,10 @@ final class Rearranging {
 
     /** @param last null for a single position */
     private static Span span(Call call, Value first, Value last, boolean rows) {
+        Optional<Span> site = rows && last == null ? SiteRows.named(call, first) : Optional.empty();
+        if (site.isPresent()) {
+            return site.get();
+        }
         Central from = index(call, first, rows);
         return new Span.Between(from, last == null ? from : index(call, last, rows));
     }
@@ -166,26 +171,31 @@ final class Rearranging {
 
     private static Value removeEmpty(Call call) {
         Graph graph = call.graph();
-        boolean neverEmpty = call.flag("empty.return", true);
-        Labels labels = Labels.of(call.value("target"));
+        Value target = call.value("target");
+        Labels labels = Labels.of(target);
         return switch (call.text("margin")) {
-            case "rows" ->
-                remaining(call, labels)
-                        .on(Filters.keepRows(graph, call.value("target"), call.optional("select"), neverEmpty));
+            case "rows" -> keepRows(call, target, labels);
             case "cols" -> {
-                Value turned = Shapes.transpose(graph, call.value("target"));
-                yield remaining(call, labels.turned())
-                        .turned()
-                        .on(Shapes.transpose(
-                                graph, Filters.keepRows(graph, turned, call.optional("select"), neverEmpty)));
+                Value kept = keepRows(call, Shapes.transpose(graph, target), labels.turned());
+                yield Labels.of(kept).turned().on(Shapes.transpose(graph, kept));
             }
             default -> throw Errors.script("the margin is neither \"rows\" nor \"cols\"", "Give one of them.");
         };
     }
 
+    private static Value keepRows(Call call, Value target, Labels labels) {
+        Optional<Value> select = call.optional("select");
+        if (select.isEmpty() && labels.rows().stream().anyMatch(CodedColumns::holdsCodes)) {
+            // Only a mask says where the text has gone.
+            select = Optional.of(Filters.nonEmptyRows(call.graph(), target));
+        }
+        Value kept = Filters.keepRows(call.graph(), target, select, call.flag("empty.return", true));
+        return remaining(select, labels).on(kept);
+    }
+
     /** The names that are left once {@code select} has dropped some rows. */
-    private static Labels remaining(Call call, Labels all) {
-        double[] kept = call.value("select") instanceof Central mask
+    private static Labels remaining(Optional<Value> select, Labels all) {
+        double[] kept = select.orElse(null) instanceof Central mask
                         && mask.isKnown()
                         && mask.size() == all.rows().size()
                 ? mask.matrix().values()

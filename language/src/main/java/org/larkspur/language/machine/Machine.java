@@ -14,6 +14,7 @@ import org.larkspur.language.Fork;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Call;
 import org.larkspur.language.builtin.Conversions;
+import org.larkspur.language.builtin.LevelCodes;
 import org.larkspur.language.builtin.Naming;
 import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.program.Instruction;
@@ -149,6 +150,9 @@ final class Machine {
             operands[positions[i]] = stack.get(stack.size() - positions.length + i);
         }
         Call call = new Call(graph, builtin, operands, apply.furtherNames());
+        if (!isInGroupingFunction()) {
+            LevelCodes.requireNoArithmetic(call);
+        }
         Value result = Naming.of(call, builtin.body().apply(call));
         if (result instanceof Items list) {
             graph.meter().work(WORK_OF_AN_ITEM * list.values().size());
@@ -160,6 +164,13 @@ final class Machine {
         } else if (apply.results() == 1) {
             stack.add(result);
         }
+    }
+
+    private boolean isInGroupingFunction() {
+        CallFrame frame = frames.getLast();
+        return lineOf(frame) == LarkspurException.NO_LINE
+                && LevelCodes.GROUPING_FUNCTIONS.contains(
+                        frame.routine.definition().name());
     }
 
     private void invoke(Instruction.Invoke invoke) {

@@ -31,8 +31,7 @@ public final class Filters {
         if (target instanceof Diagonal(Value weights) && select.isEmpty()) {
             return new Selection(weights);
         }
-        Value chosen = select.orElseGet(() -> Reductions.fold(
-                graph, RowFold.MAX, Axis.ROW, Elementwise.binary(graph, BinaryOp.NOT_EQUAL, target, Central.ZERO)));
+        Value chosen = select.orElseGet(() -> nonEmptyRows(graph, target));
         if (target instanceof Rows rows && rows.transposed()) {
             int[] kept = nonZero(graph, chosen, rows.width());
             return rows.with(rows.columns().select(graph, kept));
@@ -66,6 +65,12 @@ public final class Filters {
         Cellwise.Cell cell = (row, col) -> source.matrix().get(kept[row], col);
         return graph.matrix(
                 NAME, kept.length, source.cols(), () -> Cellwise.tabulate(kept.length, source.cols(), cell), source);
+    }
+
+    /** The mask that {@code removeEmpty} applies if it is given none. */
+    public static Value nonEmptyRows(Graph graph, Value target) {
+        return Reductions.fold(
+                graph, RowFold.MAX, Axis.ROW, Elementwise.binary(graph, BinaryOp.NOT_EQUAL, target, Central.ZERO));
     }
 
     /**

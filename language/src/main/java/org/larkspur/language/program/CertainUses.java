@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.Set;
+import org.larkspur.language.builtin.LevelCodes;
 
 /**
  * The variables that reach an output or a condition on every path. The failure of one is sure to be the script's, and so can
@@ -14,6 +15,7 @@ final class CertainUses {
     /** Each fails if any of its operands has. */
     private static final Set<String> STRICT = Set.of(
             "+",
+            LevelCodes.AS_NUMBERS,
             "-",
             "*",
             "/",

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.builtin.Builtin;
+import org.larkspur.language.builtin.LevelCodes;
 import org.larkspur.language.builtin.Library;
 import org.larkspur.language.builtin.LoopRanges;
 import org.larkspur.language.builtin.Unimplemented;
@@ -212,7 +213,9 @@ final class RoutineCompiler {
     }
 
     private Instruction apply(Expr.Application call, int wanted) {
-        Builtin builtin = Library.STANDARD.find(call.function()).orElseThrow(() -> scope.unknown(call));
+        Builtin builtin = Library.STANDARD
+                .find(addsZero(call) ? LevelCodes.AS_NUMBERS : call.function())
+                .orElseThrow(() -> scope.unknown(call));
         if (builtin.results() != Unimplemented.ANY_RESULTS) {
             requireResults(call, builtin.results(), wanted);
         }
@@ -224,6 +227,13 @@ final class RoutineCompiler {
             }
         }
         return new Instruction.Apply(builtin, binding.positions(), binding.furtherNames(), wanted);
+    }
+
+    /** A variable that happens to be zero, as at the start of a running total, does not count. */
+    private static boolean addsZero(Expr.Application call) {
+        return call.function().equals("+")
+                && call.operand(1) instanceof Expr.Literal(Number number, int _)
+                && number.doubleValue() == 0;
     }
 
     private static void requireResults(Expr.Application call, int given, int wanted) {

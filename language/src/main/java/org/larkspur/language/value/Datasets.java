@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
@@ -13,6 +14,9 @@ import org.larkspur.algebra.rows.RowExpr;
 /** What {@code read} reads. */
 public sealed interface Datasets {
     Value read(Graph graph, DatasetName name);
+
+    /** The sites' parts of a dataset that has been read, in the order of its rows. */
+    List<Holding> holdings(DatasetName name);
 
     /** Whether a matrix of this many rows may be meant to stand beside rows at the sites. */
     boolean mayBeBorrowers(long rows);
@@ -38,6 +42,11 @@ public sealed interface Datasets {
             return rows >= SURELY_TALL || (rows > 1 && isHeight(rows));
         }
 
+        @Override
+        public List<Holding> holdings(DatasetName name) {
+            return catalog.map(name).holdings();
+        }
+
         boolean isHeight(long rows) {
             return catalog.datasets().stream().anyMatch(map -> map.rows() == rows);
         }
@@ -48,10 +57,10 @@ public sealed interface Datasets {
      *
      * @param keys equal for datasets whose rows have the same keys in the same order; empty if some have none
      */
-    record Whole(Matrix cells, Schema schema, Optional<String> keys) {
+    record Whole(Matrix cells, Schema schema, Optional<String> keys, List<Holding> holdings) {
         /** For rows whose positions are their keys. */
         public Whole(Matrix cells, Schema schema) {
-            this(cells, schema, Optional.of(""));
+            this(cells, schema, Optional.of(""), List.of());
         }
     }
 
@@ -71,6 +80,11 @@ public sealed interface Datasets {
         @Override
         public boolean mayBeBorrowers(long rows) {
             return false;
+        }
+
+        @Override
+        public List<Holding> holdings(DatasetName name) {
+            return tables.apply(name).holdings();
         }
     }
 }

@@ -1,0 +1,141 @@
+package org.larkspur.language.builtin;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Labels;
+import org.larkspur.language.value.Selection;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/**
+ * Refuses to take the codes of a text column's levels for numbers, as {@code mean(X[, "home"])} would. The built-ins that
+ * have a use for text are listed here, so a new one takes none. {@link CodedColumns} says which columns hold codes.
+ */
+public final class LevelCodes {
+    /** The operator that {@code x + 0} compiles to, if the 0 is written out. It is how a script asks for the codes. */
+    public static final String AS_NUMBERS = "+ 0";
+
+    /** The functions of the prelude that take their operands for groups. */
+    public static final Set<String> GROUPING_FUNCTIONS = Set.of("toOneHot", "confusionMatrix");
+
+    private static final int MOST_COLUMNS_IN_A_MESSAGE = 8;
+
+    private LevelCodes() {}
+
+    public static void requireNoArithmetic(Call call) {
+        if (call.all().stream().noneMatch(CodedColumns::isIn)) {
+            return;
+        }
+        List<String> columns = takenForNumbers(call).stream()
+                .flatMap(CodedColumns::in)
+                .map(CodedColumns::originOf)
+                .distinct()
+                .toList();
+        if (!columns.isEmpty()) {
+            throw arithmeticOn(columns);
+        }
+    }
+
+    private static List<Value> takenForNumbers(Call call) {
+        String name = call.name().equals("outer") || call.name().equals("ppred") ? call.text("op") : call.name();
+        return switch (name) {
+            case AS_NUMBERS, "nrow", "ncol", "length", "colnames", "rownames", "levels", "fold" -> List.of();
+            case "t", "[", "[<-", "cbind", "rbind", "append", "list", "as.list", "replace" -> List.of();
+            case "is.na", "isNA", "is.nan", "isNaN", "is.infinite", "isInf", "is.element" -> List.of();
+            case "write", "print", "toString", "ifRefused", "as.scalar", "castAsScalar" -> List.of();
+            case "as.matrix" -> Conversions.unwrapped(call.value("x")) instanceof Items ? call.all() : List.of();
+            case "==", "!=", "contains" -> {
+                requireCode(call, call.all().get(0), call.all().get(1));
+                requireCode(call, call.all().get(1), call.all().get(0));
+                yield List.of();
+            }
+            case "<", "<=", ">", ">=", "min", "max", "pmin", "pmax" -> ranked(call);
+            case "ifelse" -> List.of(call.value("test"));
+            case "removeEmpty" -> call.optional("select").stream().toList();
+            case "%*%" -> choosesRows(call) ? List.of() : call.all();
+            case "table", "ctable" -> call.all().subList(2, call.all().size());
+            case "aggregate" ->
+                call.text("fn").equals("count")
+                        ? call.optional("weights").stream().toList()
+                        : List.of(call.value("target"), call.optional("weights").orElse(Central.ONE));
+            default -> call.all();
+        };
+    }
+
+    /** Text columns that share their levels may be ranked against each other, in the schema's order. */
+    private static List<Value> ranked(Call call) {
+        List<Value> operands = call.all().stream()
+                .filter(operand -> !(operand instanceof Text && call.name().matches("outer|ppred")))
+                .map(Conversions::unwrapped)
+                .toList();
+        Naming.requireSameLevels(operands);
+        boolean paired = operands.size() > 1
+                && operands.stream().allMatch(operand -> CodedColumns.faceEachOther(operands.getFirst(), operand))
+                && operands.stream().flatMap(CodedColumns::in).noneMatch(CodedColumns::hasLostLevels);
+        return paired ? List.of() : operands;
+    }
+
+    /** {@code X[, "term"] == 36} is meant for the level "36" or "36 months", and not for the 36th. */
+    private static void requireCode(Call call, Value coded, Value other) {
+        Value column = Conversions.unwrapped(coded);
+        List<String> levels = Naming.levelsOf(column);
+        if (levels.isEmpty() || !(Conversions.unwrapped(other) instanceof Central scalar && scalar.isScalar())) {
+            return;
+        }
+        double number = call.graph().need(scalar).get(0, 0);
+        Column own = Labels.of(column).only().orElseThrow();
+        Optional<String> level = own.level(number);
+        String digits = Long.toString((long) number);
+        if (!Double.isNaN(number)
+                && (level.isEmpty() || (levels.contains(digits) && !level.get().equals(digits)))) {
+            throw Errors.script(
+                    "column '%s' is text, and is compared with a number".formatted(own.name()),
+                    "Put the level in quotes. Its levels are %s. If you mean a level's position in the schema, write X[, \"%s\"] + 0."
+                            .formatted(Naming.some(levels), own.name()));
+        }
+    }
+
+    /** {@code removeEmpty(target=diag(mask), margin="rows") %*% X}. A short pooled run writes that factor out. */
+    private static boolean choosesRows(Call call) {
+        Value left = call.value("x");
+        Value right = call.value("y");
+        if (CodedColumns.isIn(left) || Labels.of(right).cols().stream().noneMatch(CodedColumns::holdsCodes)) {
+            return false;
+        }
+        return left instanceof Selection
+                || (left instanceof Central factor
+                        && right instanceof Central
+                        && hasOneOneInEachRow(call.graph().need(factor)));
+    }
+
+    private static boolean hasOneOneInEachRow(Matrix factor) {
+        return IntStream.range(0, factor.rows())
+                .allMatch(row -> IntStream.range(0, factor.cols())
+                        .mapToDouble(col -> factor.get(row, col))
+                        .filter(cell -> cell != 0)
+                        .boxed()
+                        .toList()
+                        .equals(List.of(1.0)));
+    }
+
+    private static LarkspurException arithmeticOn(List<String> columns) {
+        List<String> shown = columns.subList(0, Math.min(columns.size(), MOST_COLUMNS_IN_A_MESSAGE));
+        String names = "'" + String.join("', '", shown) + "'"
+                + (shown.size() < columns.size() ? " and " + (columns.size() - shown.size()) + " more" : "");
+        return Errors.script(
+                (columns.size() == 1 ? "column %s is" : "columns %s are").formatted(names)
+                        + " text, and the codes of the levels would be taken for numbers",
+                """
+                Leave text out, as in X[, list("a", "b")]; or test for a level, as in X[, "%1$s"] == "level"; or make a \
+                column of each level with table(seq(1, nrow(X)), X[, "%1$s"]). If the cells are amounts or dates, the \
+                schema must say so. If you mean the levels' positions in the schema, write X[, "%1$s"] + 0.""".formatted(columns.getFirst()));
+    }
+}

@@ -1,0 +1,67 @@
+package org.larkspur.language.builtin;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.language.value.Central;
+import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Text;
+import org.larkspur.language.value.Value;
+
+/** {@code is.element(X[, "home"], list("owner", "family"))}, which tests a text column for any of several levels. */
+final class LevelSets {
+    private LevelSets() {}
+
+    static void defineIn(Library library) {
+        library.define("is.element", "el, set", LevelSets::isElement);
+    }
+
+    /** Levels that are neighbours in the schema share two comparisons, however many they are. */
+    private static Value isElement(Call call) {
+        Value column = Conversions.unwrapped(call.value("el"));
+        List<Value> names = call.value("set") instanceof Items items ? items.values() : List.of(call.value("set"));
+        if (Naming.levelsOf(column).isEmpty()
+                || names.isEmpty()
+                || !names.stream().allMatch(name -> Conversions.unwrapped(name) instanceof Text)) {
+            throw Errors.script(
+                    "is.element takes one text column and a list of some of its levels",
+                    "Write is.element(X[, \"home\"], list(\"owner\", \"family\")).");
+        }
+        int[] codes = names.stream()
+                .map(name -> call.graph().need(((Text) Conversions.unwrapped(name)).characters()))
+                .mapToInt(level -> Naming.codeOf(column, level))
+                .sorted()
+                .distinct()
+                .toArray();
+        List<Value> tests = new ArrayList<>();
+        int first = 0;
+        for (int last = 0; last < codes.length; last++) {
+            if (last + 1 == codes.length || codes[last + 1] > codes[last] + 1) {
+                tests.add(between(call, column, codes[first], codes[last]));
+                first = last + 1;
+            }
+        }
+        return anyOf(call, tests);
+    }
+
+    private static Value between(Call call, Value column, int first, int last) {
+        return first == last
+                ? call.apply(BinaryOp.EQUAL, column, Central.integer(first))
+                : call.apply(
+                        BinaryOp.AND,
+                        call.apply(BinaryOp.GREATER_OR_EQUAL, column, Central.integer(first)),
+                        call.apply(BinaryOp.LESS_OR_EQUAL, column, Central.integer(last)));
+    }
+
+    /** Balanced, so that many tests make no deep recipe. */
+    private static Value anyOf(Call call, List<Value> tests) {
+        int middle = (tests.size() + 1) / 2;
+        return tests.size() == 1
+                ? tests.getFirst()
+                : call.apply(
+                        BinaryOp.OR,
+                        anyOf(call, tests.subList(0, middle)),
+                        anyOf(call, tests.subList(middle, tests.size())));
+    }
+}
