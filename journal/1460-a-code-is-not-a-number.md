@@ -44,4 +44,5 @@ without it, the error for `ifelse(m, home, X[, 1:2])` blamed a numeric column.
 ## Left open
 
 One cell of a pooled run, as in `as.scalar(X[1, "home"])`, is a plain number, since scalars have no names. A cluster refuses that line anyway.
-`explain` stops reporting errors once it has had to guess a branch or a mask, as it does for shapes, and the run then reports them.
+`explain` doubts most errors once it has guessed a branch. It reports this one anyway, or a loop that runs to convergence would hide it until the job's end.
+After a guessed index, size or mask it still cannot, since the guess may have picked the text column. The run then reports it.

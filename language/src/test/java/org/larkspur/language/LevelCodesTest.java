@@ -77,6 +77,8 @@ class LevelCodesTest {
                 "f = function(Matrix[Double] A) return (Double s) { s = sum(A) }; r = f(h)",
                 "r = 0; for (j in 1:ncol(X)) { r = r + mean(X[, j]) }",
                 "r = matrix(0, 6, 1); parfor (j in 1:6) { r[j, 1] = sd(X[, j]) }",
+                "w = mean(y); while (abs(w) > 0.001) { w = w / 2 }; r = colMeans(X)",
+                "if (mean(y ^ 2) > 0) { r = mean(h) }",
                 "r = h == 36",
                 "r = 0 != h",
                 "r = h == 2",
@@ -109,6 +111,7 @@ class LevelCodesTest {
             aggregate(target = y, groups = h, fn = 'mean')       ; aggregate(target = y, groups = h, fn = 'mean', ngroups = 3)
             colMeans(X[, list('c0', 'c5')])                      ; colMeans(cbind(X[, 1], m))
             colMeans(ifelse(is.na(X), 0, X)[, 1:4])              ; colMeans(X[, 1:4])
+            mean(X[, 4:5][, list('home', 'c3')][, 2 + sum(m < 0)]) ; mean(X[, 4])
             mean(ifelse(FALSE, h, y))                            ; mean(y)
             mean(ifelse(sum(m) < 0, h, y))                       ; mean(y)
             sum(X['lender-2', 'home'] == 'rent')                 ; sum(X[121:240, 5] == 2)

@@ -27,8 +27,13 @@ public final class LevelCodes {
     public static final Set<String> GROUPING_FUNCTIONS = Set.of("toOneHot", "confusionMatrix");
 
     private static final int MOST_COLUMNS_IN_A_MESSAGE = 8;
+    private static final String IS_TEXT = " text, and the codes of the levels would be taken for numbers";
 
     private LevelCodes() {}
+
+    public static boolean isRefusal(LarkspurException failure) {
+        return failure.getMessage().endsWith(IS_TEXT);
+    }
 
     public static void requireNoArithmetic(Call call) {
         if (call.all().stream().noneMatch(CodedColumns::isIn)) {
@@ -131,8 +136,7 @@ public final class LevelCodes {
         String names = "'" + String.join("', '", shown) + "'"
                 + (shown.size() < columns.size() ? " and " + (columns.size() - shown.size()) + " more" : "");
         return Errors.script(
-                (columns.size() == 1 ? "column %s is" : "columns %s are").formatted(names)
-                        + " text, and the codes of the levels would be taken for numbers",
+                (columns.size() == 1 ? "column %s is" : "columns %s are").formatted(names) + IS_TEXT,
                 """
                 Leave text out, as in X[, list("a", "b")]; or test for a level, as in X[, "%1$s"] == "level"; or make a \
                 column of each level with table(seq(1, nrow(X)), X[, "%1$s"]). If the cells are amounts or dates, the \

@@ -17,6 +17,7 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rehearsal.CentralOperator;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
+import org.larkspur.language.builtin.LevelCodes;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Blocked;
@@ -89,12 +90,16 @@ final class RehearsedRun extends Run implements Rehearsal {
         }
     }
 
-    /** Once it has guessed, a failure may be the guess's fault. Only a release of rows is refused on any path. */
+    /**
+     * Once it has guessed, a failure may be the guess's fault. Only a release of rows is refused on any path, and so is
+     * arithmetic on text, unless a guessed index may have picked the column.
+     */
     private Progress advanceUnlessAstray() {
         try {
             return super.advance();
         } catch (LarkspurException failure) {
-            boolean doubtful = trace.hasGuessed() || graph.meter().isSpent();
+            boolean doubtful = (LevelCodes.isRefusal(failure) ? trace.hasGuessedValue() : trace.hasGuessed())
+                    || graph.meter().isSpent();
             if (!doubtful || failure.code() == ErrorCode.ROW_DATA_RELEASE || failure.code() == ErrorCode.CANCELLED) {
                 throw failure;
             }
@@ -140,7 +145,7 @@ final class RehearsedRun extends Run implements Rehearsal {
     }
 
     private boolean assume(Instruction.Branch branch, boolean outcome) {
-        trace.guess();
+        trace.guessBranch();
         if (branch.role() != Instruction.Role.TESTS_LOOP && !armsChecked.get(branch.id())) {
             checkArm(branch, !outcome);
             armsChecked.set(branch.id());

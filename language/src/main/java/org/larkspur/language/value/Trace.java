@@ -37,6 +37,7 @@ public final class Trace {
     private int loopLine;
     private long placeholders;
     private boolean guessed;
+    private boolean guessedValue;
 
     /** Rehearsals with different seeds have no placeholder in common. */
     public Trace(int seed, Map<Lineage, Matrix> answers) {
@@ -100,8 +101,18 @@ public final class Trace {
     }
 
     /** From here on, the real run may differ. */
-    public void guess() {
+    public void guessBranch() {
         guessed = true;
+    }
+
+    /** Likewise, and the value may be one that no run could have. */
+    void guess() {
+        guessed = true;
+        guessedValue = true;
+    }
+
+    public boolean hasGuessedValue() {
+        return guessedValue;
     }
 
     public boolean hasGuessed() {
