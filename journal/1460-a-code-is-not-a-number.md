@@ -38,7 +38,7 @@ For the same reason `toOneHot` and `confusionMatrix` in the prelude are exempt b
 The first guess was that the existing labels would do. They drop the kind wherever the levels stop describing a column, and those are the most
 ordinary lines: `ifelse(is.na(X), 0, X)`, `replace` with 999, `M[, j] = X[, j]`, the filter by a selection matrix. Each would have made codes numbers
 again. Keeping the levels there was the other option, but levels size a `table`, so its aggregates would have changed under approved scripts.
-`CodedColumns` marks such a column as codes without levels, which changes nothing but the check. The mark holds the name of the column that the codes came from:
+`TextColumns` marks such a column as codes without levels, which changes nothing but the check. The mark holds the name of the column that the codes came from:
 without it, the error for `ifelse(m, home, X[, 1:2])` blamed a numeric column.
 
 ## Left open

@@ -137,7 +137,7 @@ final class Arithmetic {
             case Filled one when no instanceof Rows other -> standsBeside(one, other);
             default -> false;
         };
-        return fit && Naming.haveSameLevels(List.of(yes, no)) && CodedColumns.faceEachOther(yes, no);
+        return fit && Naming.haveSameLevels(List.of(yes, no)) && TextColumns.faceEachOther(yes, no);
     }
 
     private static boolean standsBeside(Filled constant, Rows rows) {

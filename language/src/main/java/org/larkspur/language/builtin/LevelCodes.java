@@ -17,7 +17,7 @@ import org.larkspur.language.value.Value;
 
 /**
  * Refuses to take the codes of a text column's levels for numbers, as {@code mean(X[, "home"])} would. The built-ins that
- * have a use for text are listed here, so a new one takes none. {@link CodedColumns} says which columns hold codes.
+ * have a use for text are listed here, so a new one takes none. {@link TextColumns} says which columns hold codes.
  */
 public final class LevelCodes {
     /** The operator that {@code x + 0} compiles to, if the 0 is written out. It is how a script asks for the codes. */
@@ -36,12 +36,12 @@ public final class LevelCodes {
     }
 
     public static void requireNoArithmetic(Call call) {
-        if (call.all().stream().noneMatch(CodedColumns::isIn)) {
+        if (call.all().stream().noneMatch(TextColumns::isIn)) {
             return;
         }
         List<String> columns = takenForNumbers(call).stream()
-                .flatMap(CodedColumns::in)
-                .map(CodedColumns::originOf)
+                .flatMap(TextColumns::in)
+                .map(TextColumns::originOf)
                 .distinct()
                 .toList();
         if (!columns.isEmpty()) {
@@ -83,8 +83,8 @@ public final class LevelCodes {
                 .toList();
         Naming.requireSameLevels(operands);
         boolean paired = operands.size() > 1
-                && operands.stream().allMatch(operand -> CodedColumns.faceEachOther(operands.getFirst(), operand))
-                && operands.stream().flatMap(CodedColumns::in).noneMatch(CodedColumns::hasLostLevels);
+                && operands.stream().allMatch(operand -> TextColumns.faceEachOther(operands.getFirst(), operand))
+                && operands.stream().flatMap(TextColumns::in).noneMatch(TextColumns::hasLostLevels);
         return paired ? List.of() : operands;
     }
 
@@ -112,7 +112,7 @@ public final class LevelCodes {
     private static boolean choosesRows(Call call) {
         Value left = call.value("x");
         Value right = call.value("y");
-        if (CodedColumns.isIn(left) || Labels.of(right).cols().stream().noneMatch(CodedColumns::holdsCodes)) {
+        if (TextColumns.isIn(left) || Labels.of(right).cols().stream().noneMatch(TextColumns::holdsCodes)) {
             return false;
         }
         return left instanceof Selection

@@ -79,7 +79,7 @@ public final class Naming {
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);
         };
-        Value named = CodedColumns.after(call, operands, result, labels.on(result));
+        Value named = TextColumns.after(call, operands, result, labels.on(result));
         for (List<Column> axis :
                 List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
             if (given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
@@ -199,7 +199,7 @@ public final class Naming {
             // A single column is repeated across. Other widths that do not fit are the operator's to refuse.
             List<List<String>> levels = axes.stream()
                     .filter(axis -> axis.size() == 1 || axis.size() == width)
-                    .map(axis -> CodedColumns.levelsOf(axis.get(at % axis.size())))
+                    .map(axis -> TextColumns.levelsOf(axis.get(at % axis.size())))
                     .filter(own -> !own.isEmpty())
                     .distinct()
                     .toList();
@@ -251,7 +251,7 @@ public final class Naming {
     }
 
     static List<String> levelsOf(Value column) {
-        return Labels.of(column).only().map(CodedColumns::levelsOf).orElse(List.of());
+        return Labels.of(column).only().map(TextColumns::levelsOf).orElse(List.of());
     }
 
     /** The names that a parameter gives as a list of strings, or else the axis's own. */
@@ -281,7 +281,7 @@ public final class Naming {
     /** A column loses its levels to a code beyond them, or {@code table} would leave those rows out. */
     private static List<Column> afterReplacing(Call call, List<Column> axis) {
         return axis.stream()
-                .map(column -> !CodedColumns.levelsOf(column).isEmpty()
+                .map(column -> !TextColumns.levelsOf(column).isEmpty()
                                 && call.number("replacement") > column.levels().size()
                         ? Column.number(column.name())
                         : column)
@@ -341,7 +341,7 @@ public final class Naming {
                     .reserve(Labels.cellsOf(levels, levels * column.name().length()));
         });
         return codes.only().stream()
-                .flatMap(column -> CodedColumns.levelsOf(column).stream()
+                .flatMap(column -> TextColumns.levelsOf(column).stream()
                         .map(level -> Column.number(qualified ? column.name() + "=" + level : level)))
                 .toList();
     }

@@ -102,7 +102,7 @@ final class Rearranging {
                         old.cols(),
                         cols.within(call.graph(), old.cols().size(), "names"),
                         Labels.of(value).cols());
-        return CodedColumns.afterAssigning(call, rows, cols, new Labels(Naming.plain(old.rows()), columns).on(result));
+        return TextColumns.afterAssigning(call, rows, cols, new Labels(Naming.plain(old.rows()), columns).on(result));
     }
 
     private static Span.Range range(Call call, Items items) {
@@ -185,7 +185,7 @@ final class Rearranging {
 
     private static Value keepRows(Call call, Value target, Labels labels) {
         Optional<Value> select = call.optional("select");
-        if (select.isEmpty() && labels.rows().stream().anyMatch(CodedColumns::holdsCodes)) {
+        if (select.isEmpty() && labels.rows().stream().anyMatch(TextColumns::holdsCodes)) {
             // Only a mask says where the text has gone.
             select = Optional.of(Filters.nonEmptyRows(call.graph(), target));
         }

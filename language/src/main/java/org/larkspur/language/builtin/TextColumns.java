@@ -17,13 +17,13 @@ import org.larkspur.language.value.Value;
  * Follows the codes of text columns through the built-ins that copy cells. After {@code ifelse(is.na(home), 0, home)} the
  * levels no longer describe the column, but it still holds codes, and {@link LevelCodes} must know.
  */
-final class CodedColumns {
+final class TextColumns {
     /** A column that has lost its levels has one in their place: this mark, and the name of the column whose codes it holds. */
     private static final String LOST = "\0";
 
     private static final Column UNNAMED = Column.number("");
 
-    private CodedColumns() {}
+    private TextColumns() {}
 
     static boolean holdsCodes(Column column) {
         return column.kind() == Column.Kind.TEXT;
@@ -45,10 +45,10 @@ final class CodedColumns {
     /** A text column that has been transposed is a row. */
     static Stream<Column> in(Value value) {
         if (value instanceof Items items) {
-            return items.values().stream().flatMap(CodedColumns::in);
+            return items.values().stream().flatMap(TextColumns::in);
         }
         Labels labels = Labels.of(value);
-        return Stream.concat(labels.cols().stream(), labels.rows().stream()).filter(CodedColumns::holdsCodes);
+        return Stream.concat(labels.cols().stream(), labels.rows().stream()).filter(TextColumns::holdsCodes);
     }
 
     static boolean isIn(Value value) {
@@ -69,7 +69,7 @@ final class CodedColumns {
 
     /** The result of a built-in, with the columns marked that have got an operand's codes. */
     static Value after(Call call, List<Value> operands, Value result, Value named) {
-        if (operands.stream().noneMatch(CodedColumns::isIn)) {
+        if (operands.stream().noneMatch(TextColumns::isIn)) {
             return named;
         }
         Stream<Labels> all = operands.stream().map(Conversions::unwrapped).map(Labels::of);
@@ -136,7 +136,7 @@ final class CodedColumns {
     }
 
     private static List<Column> marked(List<Column> own, int extent, List<Column> source) {
-        if (source.stream().noneMatch(CodedColumns::holdsCodes)) {
+        if (source.stream().noneMatch(TextColumns::holdsCodes)) {
             return own;
         }
         return IntStream.range(0, extent)
