@@ -46,7 +46,7 @@ class Bin:
     def label(self, kind: str, levels: Mapping[float, str]) -> str:
         parts = [levels[code] for code in self.codes]
         if self.is_interval:
-            lower, upper = (_edge(value, kind) for value in (self.lower, self.upper))
+            lower, upper = (edge_text(value, kind) for value in (self.lower, self.upper))
             parts.append(f"({lower}, {upper}{']' if self.upper < math.inf else ')'}")
         return " | ".join(parts + [MISSING] * self.missing)
 
@@ -74,7 +74,12 @@ def common_bins(bins: Iterable[Bin]) -> list[Bin]:
             joined = [other for other in joined if other not in touching]
             part = union([part, *touching])
         joined.append(part)
-    return sorted(joined, key=lambda part: (part.lower, min(part.codes, default=math.inf)))
+    return in_order(joined)
+
+
+def in_order(bins: Iterable[Bin]) -> list[Bin]:
+    """Intervals by their edges and levels by their codes, and then the missing cells."""
+    return sorted(bins, key=lambda part: (part.lower, min(part.codes, default=math.inf)))
 
 
 def indicators(values: str, bins: Sequence[Bin]) -> str:
@@ -142,6 +147,6 @@ def _any_of(tests: Sequence[str]) -> str:
     return f"({' | '.join(tests if len(tests) <= 8 else map(_any_of, (tests[:middle], tests[middle:])))})"
 
 
-def _edge(value: float, kind: str) -> str:
+def edge_text(value: float, kind: str) -> str:
     """Beside an endless date, an edge may lie beyond the calendar."""
     return date_text(value) if kind == "date" and FIRST_DAY <= value <= LAST_DAY else f"{value:.15g}"

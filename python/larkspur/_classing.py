@@ -1,38 +1,46 @@
-"""Merges a partition's bins until every site will count both the events and the non-events in each."""
+"""A label of two classes, and the events and non-events in each of a variable's bins."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import combinations
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from . import _dml, errors
-from ._bins import ONLY_MISSING, Bin, Bins, equal_shares, grouped, indicators, union
+from . import _arguments, _dml, errors
+from ._bins import Bin, Bins, grouped, indicators, union
 from ._coding import OTHER
+from ._expressions import Term
 from ._labels import Matrix
-from ._partition import MOST_PARTS, Cell, Run, finest_runs, partition, with_rare_pooled
+from ._merging import Merger, merged_for, smallest_merged
+from ._partition import Cell, count_in, partition_of
+from ._risk import Outcome, event_rates
 from ._selection import Variable
-from ._survey import Question, Survey, Task, ask, probe, together
+from ._survey import Question, Survey, Task, ask, probe
+from ._weighting import coarsened_until_answered, weight_in, without_weightless
 
-MOST_CUTS = 128
 MOST_MASKED_BINS = 20
-LEVELS_IN_A_QUESTION = 2000
+
+ROUNDING = 1e-10
+"""A class with a smaller share of a bin's weight is only the rounding of a difference."""
 
 
 @dataclass(frozen=True)
 class Label:
-    """`values` names a 0/1 column in the script, which is 1 for the second of the `classes`."""
+    """`values` names a 0/1 column in the script, which is 1 for the second of the `classes`. So is `event`."""
 
     name: str
     values: str
     classes: list[Any]
     events: float
     sites: frozenset[str]
+    event: Variable
 
 
 @dataclass(frozen=True)
 class Classed:
+    """Each bin's rows of either class, or in a weighted fit their total weight."""
+
     bins: list[Bin]
     non_events: Matrix
     events: Matrix
@@ -78,7 +86,12 @@ def binary_label(survey: Survey, name: str) -> Task[Label]:
     if variable.kind == "text":
         values = survey.selection.define(f"({values} == {_dml.number(list(classes.values())[1])})")
     [events] = yield from ask(Question(f"colSums({values})"))
-    return Label(name, values, list(classes), events, survey.selection.sites(variable))
+    return Label(name, values, list(classes), events, survey.selection.sites(variable), _event(variable, classes))
+
+
+def _event(label: Variable, classes: dict[Any, float]) -> Variable:
+    code = Term("constant", (float(list(classes.values())[1]),))
+    return Variable(label.name, Term("Eq", (label.term, code))) if label.kind == "text" else label
 
 
 def _check_classes(survey: Survey, variable: Variable, classes: dict[Any, float]) -> Task[None]:
@@ -101,104 +114,70 @@ def _check_classes(survey: Survey, variable: Variable, classes: dict[Any, float]
         )
 
 
-def classed(survey: Survey, values: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:
-    """The finest such bins. Like the partition, they do not depend on how many the caller wants."""
-    bins = yield from merged_for(survey, values, cells, label.values)
-    member = indicators(values, bins)
-    counts, events = yield [Question(f"colSums({dml})", len(bins)) for dml in (member, f"{member} & {label.values}")]
-    return Classed(bins, counts - events, events)
+def classed_variable(
+    survey: Survey, variable: Variable, label: Label, weights: Variable | None = None
+) -> Task[Classed]:
+    """The finest bins in which both classes may be counted. They do not depend on how many the caller wants."""
+    selection = survey.selection
+    values, outcome = selection.values(variable), Outcome(label.event, weights)
+    weight = None if weights is None else selection.values(weights)
+    cells = yield from partition_of(survey, variable)
+    if weight is not None:
+        cells = yield from without_weightless(values, cells, weight)
+    if selection.sites(variable) != label.sites:
+        found = yield from classed_across_sites(values, cells, label, weight)
+        if variable.levels and 1 < len(found.bins) < len(cells):
+            _arguments.warn(
+                f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
+                "estimated across the sites. Check the bins, or group the levels in an expression of your own."
+            )
+        return found
+    bins = yield from merged_for(survey, variable, cells, outcome)
+    if weight is None:
+        return (yield from _counted(values, bins, label))
+    return (yield from _weighed(survey, variable, [Cell(part, count_in(cells, part)) for part in bins], outcome))
 
 
-def classed_across_sites(values: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:
+def classed(survey: Survey, scores: str, cells: Sequence[Cell], label: Label) -> Task[Classed]:
+    """The same for numbers of which none is missing."""
+    bins = yield from Merger(survey, scores, Outcome(label.event).classes(survey.selection)).of_runs(cells)
+    return (yield from _counted(scores, bins, label))
+
+
+def classed_across_sites(values: str, cells: Sequence[Cell], label: Label, weights: str | None = None) -> Task[Classed]:
     """The label is at other sites than the values, so the events are counted by a masked product.
 
     That has no probe. So ever coarser unions of the same bins are tried, and the first that passes is the only one counted.
     """
     while True:
-        cells = _smallest_merged(cells, min(MOST_MASKED_BINS, len(cells)))
+        cells = smallest_merged(cells, min(MOST_MASKED_BINS, len(cells)))
         bins, counts = [cell.bin for cell in cells], np.array([cell.count for cell in cells])
         if len(bins) == 1:
             return Classed(bins, counts - label.events, np.array([label.events]))
-        product = f"t({label.values}) %*% {indicators(values, bins)}"
-        events = np.round((yield from ask(Question(f"ifRefused({product}, NaN)", len(bins)))))
-        if ((events > 0) & (events < counts)).all():
+        member = indicators(values, bins) if weights is None else f"({indicators(values, bins)} * {weights})"
+        product = Question(f"ifRefused(t({label.values}) %*% {member}, NaN)", len(bins))
+        if weights is None:
+            events = np.round((yield from ask(product)))
+        else:
+            events, counts = yield [product, weight_in(values, bins, weights)]
+        if (np.minimum(events, counts - events) > ROUNDING * counts).all():
             return Classed(bins, counts - events, events)
-        cells = _smallest_merged(cells, 2 * len(cells) // 3)
+        cells = smallest_merged(cells, 2 * len(cells) // 3)
 
 
-def merged_for(survey: Survey, values: str, cells: Sequence[Cell], flag: str) -> Task[list[Bin]]:
-    """Bins in which the rows with a 0/1 flag, and those without, may both be counted."""
-    return _Merger(survey, values, flag).merge(cells)
+def _counted(values: str, bins: list[Bin], label: Label) -> Task[Classed]:
+    member = indicators(values, bins)
+    counts, events = yield [Question(f"colSums({dml})", len(bins)) for dml in (member, f"{member} & {label.values}")]
+    return Classed(bins, counts - events, events)
 
 
-def classed_variable(survey: Survey, variable: Variable, label: Label) -> Task[Classed]:
-    values = survey.selection.values(variable)
-    cells = yield from partition(survey, values, variable.levels)
-    if survey.selection.sites(variable) != label.sites:
-        return (yield from classed_across_sites(values, cells, label))
-    return (yield from classed(survey, values, cells, label))
-
-
-def _smallest_merged(cells: Sequence[Cell], most: int) -> list[Cell]:
-    """Merges the smallest bin with its smaller neighbour, until there are only so many."""
-    cells = list(cells)
-    while len(cells) > most:
-        smallest = min(range(len(cells)), key=lambda at: cells[at].count)
-        pairs = [slice(at, at + 2) for at in (smallest - 1, smallest) if 0 <= at < len(cells) - 1]
-        pair = min(pairs, key=lambda pair: sum(cell.count for cell in cells[pair]))
-        cells[pair] = [Cell(union(cell.bin for cell in cells[pair]), sum(cell.count for cell in cells[pair]))]
-    return cells
-
-
-class _Merger:
-    def __init__(self, survey: Survey, values: str, label: str) -> None:
-        self._values = values
-        self._label = label
-        self._least_bin = survey.least_bin
-
-    def merge(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
-        if not any(cell.bin.is_interval for cell in cells):
-            return (yield from self._of_levels(cells))
-        if cells[-1].bin == ONLY_MISSING:
-            if (yield from self._lawful([ONLY_MISSING, union(cell.bin for cell in cells[:-1])])).all():
-                return [*(yield from self._of_runs(cells[:-1])), ONLY_MISSING]
-            cells = [*cells[:-2], Cell(union(cell.bin for cell in cells[-2:]), cells[-2].count + cells[-1].count)]
-        return (yield from self._of_runs(cells))
-
-    def _of_levels(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
-        """Rare levels merge with the rare ones beside them, which suits grades. Failing that, with a small common one."""
-        found = yield from self._lawful([cell.bin for cell in cells])
-        rare = [cell for cell, lawful in zip(cells, found) if not lawful]
-        common = [cell for cell, lawful in zip(cells, found) if lawful]
-        bins = [cell.bin for cell in sorted(common, key=lambda cell: cell.count)]
-        pools = (yield from self._of_runs(rare)) if rare else []
-        bins = bins + pools if len(pools) > 1 else (yield from with_rare_pooled(bins, pools, self._lawful))
-        return sorted(bins, key=lambda part: min(part.codes, default=np.inf))
-
-    def _of_runs(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
-        if len(cells) == 1 or sum(cell.count for cell in cells) < 4 * self._least_bin:
-            return [union(cell.bin for cell in cells)]
-        starts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_PARTS)] + [len(cells)]
-        pieces = yield from self._finest(cells, starts, list(combinations(starts, 2)))
-        if len(pieces) == 1 and len(cells) > MOST_PARTS:
-            # Where events are scarce, the only place to cut may lie between those that were tried.
-            cuts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_CUTS)][1:]
-            halves = [run for cut in cuts for run in ((0, cut), (cut, len(cells)))]
-            pieces = yield from self._finest(cells, range(len(cells) + 1), halves)
-        if len(pieces) == 1:
-            return [union(cell.bin for cell in cells)]
-        finer = yield from together(self._of_runs(cells[start:end]) for start, end in pieces)
-        return [part for bins in finer for part in bins]
-
-    def _finest(self, cells: Sequence[Cell], cuts: Sequence[int], runs: list[Run]) -> Task[list[Run]]:
-        found = yield from self._lawful([union(cell.bin for cell in cells[start:end]) for start, end in runs])
-        return finest_runs(cuts, {run for run, lawful in zip(runs, found) if lawful})
-
-    def _lawful(self, bins: list[Bin]) -> Task[Matrix]:
-        """A bin needs rows of both classes, since a weight of evidence is their ratio."""
-        size = max(1, LEVELS_IN_A_QUESTION // max(1, *(len(part.codes) for part in bins)))
-        groups = [bins[start : start + size] for start in range(0, len(bins), size)]
-        sides = self._label, f"(!{self._label})"
-        found = yield [probe(f"{indicators(self._values, g)} & {side}", len(g)) for side in sides for g in groups]
-        both: Matrix = (np.concatenate(found).reshape(2, -1) == 1).all(axis=0)
-        return both
+def _weighed(survey: Survey, variable: Variable, cells: list[Cell], outcome: Outcome) -> Task[Classed]:
+    """If a few rows outweigh the rest of a bin, more bins must merge, and levels are then lined up by their risk."""
+    question = partial(outcome.totals, survey.selection, survey.selection.values(variable))
+    bins = [cell.bin for cell in cells]
+    totals = yield from ask(question(bins))
+    if np.isnan(totals).any():
+        if variable.levels:
+            cells = [cells[at] for at in np.argsort(event_rates(survey, variable, bins, outcome))]
+        cells, totals = yield from coarsened_until_answered(cells, question)
+    return Classed([cell.bin for cell in cells], *totals.reshape(2, -1))

@@ -103,9 +103,12 @@ class Estimator(Preparation):
             delattr(self, name)
         self._offsets: list[Encoder] = []
 
-    def _prepare(self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool) -> list[Encoder]:
+    def _prepare(
+        self, survey: Survey, variables: list[Variable], label: Label | None, chosen: bool, weights: str | None = None
+    ) -> list[Encoder]:
         """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
-        encoders = survey.run(together(self._learn(survey, variable, label) for variable in variables))
+        weight = None if weights is None else survey.selection.variable(weights)
+        encoders = survey.run(together(self._learn(survey, variable, label, weight) for variable in variables))
         if blank := [encoder for encoder in encoders if not encoder.features]:
             problem = f"{_names(blank)} cannot be used: no value is present, or all had to be merged into one bin"
             if blank == encoders:

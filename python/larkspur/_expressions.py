@@ -57,10 +57,8 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "min": ("min({}, {})", np.minimum),
     "max": ("max({}, {})", np.maximum),
     "fillna": ("replace(target = {}, pattern = NaN, replacement = {})", lambda x, fill: np.where(np.isnan(x), fill, x)),
-    "Finite": (
-        "replace(target = replace(target = {}, pattern = Inf, replacement = NaN), pattern = -Inf, replacement = NaN)",
-        lambda x: np.where(np.isinf(x), np.nan, x),
-    ),
+    # Zero times an infinity is NaN. `replace` would be a filter of the infinite rows alone, which are often a few.
+    "Finite": ("({0} + 0 * {0})", lambda x: np.where(np.isinf(x), np.nan, x)),
 }
 COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
 LOGICAL = (*COMPARISONS, "And", "Or", "Not", "IsTrue", "IsFalse", "isna", "notna")

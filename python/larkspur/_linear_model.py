@@ -61,7 +61,7 @@ class LinearModel(Estimator):
         if label is not None:
             values |= {"y": label.values, "weight": self._weights(survey, label, values["weight"])}
 
-        encoders = self._prepare(survey, variables, label, chosen=columns is not None)
+        encoders = self._prepare(survey, variables, label, chosen=columns is not None, weights=sample_weight)
         self._offsets = [] if offset is None else [Numeric(survey.selection.variable(offset), math.nan)]
         self._solve(survey, args, encoders, values)
         self._keep(label)

@@ -75,17 +75,25 @@ def pieces_of(survey: Survey, variable: Variable, cell: Cell) -> list[Cell]:
     return [piece for some in _by_lender(survey, variable, pieces) for piece in some] or [cell]
 
 
-def _by_lender(survey: Survey, variable: Variable, ask: Callable[[Survey], T]) -> list[T]:
+def lenders_of(survey: Survey, variable: Variable) -> list[Survey]:
+    """The cohort at each lender, the largest first. Empty if the lenders cannot be asked one by one."""
     selection = survey.selection
-    sites, holders = selection.sites(variable), {held.site for held in selection.holdings if held.rows > 0}
+    sites = selection.sites(variable)
+    holders = [held.site for held in sorted(selection.holdings, key=lambda held: -held.rows) if held.rows > 0]
     if selection.is_filtered_elsewhere(variable):
         return []
-    if len(sites) == 1 or (len(holders) == 1 and holders <= sites):
-        return [ask(survey)]
+    if len(sites) == 1 or (len(holders) == 1 and holders[0] in sites):
+        return [survey]
     if sites != {held.site for held in selection.holdings}:
         return []
     cohort = "" if selection.where is None else f" and ({selection.where})"
-    lenders = [Survey(survey.snapshot, selection.dataset.name, f"site({site!r}){cohort}") for site in sorted(holders)]
+    return [Survey(survey.snapshot, selection.dataset.name, f"site({site!r}){cohort}") for site in holders]
+
+
+def _by_lender(survey: Survey, variable: Variable, ask: Callable[[Survey], T]) -> list[T]:
+    lenders = lenders_of(survey, variable)
+    if len(lenders) == 1:
+        return [ask(*lenders)]
     with survey.snapshot.side_by_side(JOBS_AT_ONCE) as threads:
         return list(threads.map(ask, lenders))
 

@@ -16,7 +16,8 @@ import numpy as np
 from . import errors
 from ._bins import EVERYTHING, ONLY_MISSING, Bin, indicators, union
 from ._labels import Matrix
-from ._survey import Question, Survey, Task, ask, probe, together
+from ._selection import Variable
+from ._survey import Question, Survey, Task, ask, probe, require_accepted, together
 
 MAGNITUDES = sorted([0.0, *(sign * float(f"1e{power}") for sign in (-1, 1) for power in range(-6, 16))])
 MOST_PARTS = 10
@@ -47,6 +48,11 @@ class Cell:
     pieces: tuple["Cell", ...] = ()
     bulk: tuple[float, float] | None = None
 
+    def scaled_to(self, count: float) -> "Cell":
+        factor = count / self.count
+        pieces = tuple(piece.scaled_to(piece.count * factor) for piece in self.pieces)
+        return replace(self, count=count, absent=self.absent * factor, pieces=pieces)
+
     @property
     def least(self) -> float:
         return max(self.bin.lower, self.span[0]) if self.mode is None or not self.pure else self.mode
@@ -61,6 +67,14 @@ def partition(
 ) -> Task[list[Cell]]:
     """The cells in order. Missing values come last: alone if they may be counted, and otherwise in the top bin."""
     return _of_levels(survey, values, list(levels)) if levels else _Intervals(survey, values, wanted).partition()
+
+
+def partition_of(survey: Survey, variable: Variable) -> Task[list[Cell]]:
+    """A variable that the sites refuse altogether is an error, and not one bin."""
+    cells = yield from partition(survey, survey.selection.values(variable), variable.levels)
+    if len(cells) == 1:
+        yield from require_accepted(survey, variable)
+    return cells
 
 
 def divided(survey: Survey, values: str, cell: Cell, wanted: Wanted) -> Task[list[Cell]]:
@@ -85,14 +99,19 @@ def finest_runs(cuts: Sequence[int], lawful: Collection[Run]) -> list[Run]:
 def with_rare_pooled(
     common: list[Bin], rare: list[Bin], lawful: Callable[[list[Bin]], Task[Matrix]]
 ) -> Task[list[Bin]]:
-    """Pools the rare bins. If they are still too few, they join the first of the common bins that makes them enough."""
+    """Pools the rare bins. If they are still too few, they join a common bin that makes them enough.
+
+    The nearest in the levels' order is tried first, which suits grades. No label has a say, since the bins serve all.
+    """
     if not rare:
         return common
     pool = union(rare)
     if (yield from lawful([pool]))[0] == 1:
         return [*common, pool]
-    for start in range(0, len(common), MOST_PARTS):
-        candidates = common[start : start + MOST_PARTS]
+    first = min(pool.codes, default=0)
+    nearest = sorted(common, key=lambda part: min((abs(code - first) for code in part.codes), default=math.inf))
+    for start in range(0, len(nearest), MOST_PARTS):
+        candidates = nearest[start : start + MOST_PARTS]
         found = yield from lawful([union([part, pool]) for part in candidates])
         if host := next((part for part, answer in zip(candidates, found) if answer == 1), None):
             return [union([part, pool]) if part == host else part for part in common]

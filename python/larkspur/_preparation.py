@@ -7,18 +7,19 @@ from numbers import Real
 
 import numpy as np
 
-from . import _arguments, errors
+from . import _arguments, errors, evidence
 from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, indicators, union
 from ._classing import Label, classed_variable
 from ._encoders import Binned, Encoder, Numeric
-from ._partition import Cell, partition
+from ._partition import Cell, partition_of
 from ._quantiles import partition_near, quantile
 from ._selection import Variable
-from ._survey import Survey, Task, ask, optional, probe, together
-from .evidence import coarse_classes, weights
+from ._survey import Survey, Task, ask, optional, probe, require_accepted, together
+from ._weighting import weighed, with_enough_weighted_rows
 
 ENCODINGS = ("auto", "onehot", "woe")
 DEFAULT_BINS = 10
+WITHOUT_GAPS = 'Or leave the expression no gaps, as in "log(max(fillna(x, 1), 1))".'
 
 CLIPPING_SLACK = 0.05
 """How much more than the share asked for may be clipped, to reach an edge that every site accepts."""
@@ -75,21 +76,32 @@ class Preparation:
     def _encoding(self, variable: Variable) -> str:
         return self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
 
-    def _learn(self, survey: Survey, variable: Variable, label: Label | None) -> Task[Encoder]:
+    def _learn(
+        self, survey: Survey, variable: Variable, label: Label | None, weights: Variable | None
+    ) -> Task[Encoder]:
+        """Whatever is learned counts each row as often as its weight says."""
         encoding = self._encoding(variable)
         bins = self.bins.get(variable.name, DEFAULT_BINS) if isinstance(self.bins, Mapping) else self.bins
         if encoding == "woe" and label is not None:
-            fine = yield from classed_variable(survey, variable, label)
-            classes = coarse_classes(fine, bins, self.monotonic).with_rare_pooled(self.min_frequency)
-            return Binned(variable, classes.bins, weights(classes).tolist())
-        return (yield from survey.at_sites_of(variable, lambda own: self._learn_alone(own, variable, encoding, bins)))
+            fine = yield from classed_variable(survey, variable, label, weights)
+            classes = evidence.coarse_classes(fine, bins, self.monotonic).with_rare_pooled(self.min_frequency)
+            return Binned(variable, classes.bins, evidence.weights(classes).tolist())
 
-    def _learn_alone(self, survey: Survey, variable: Variable, encoding: str, bins: Bins) -> Task[Encoder]:
-        values = survey.selection.values(variable)
-        if encoding == "onehot" or variable.kind == "text":
-            cells = yield from partition(survey, values, variable.levels)
-            return Binned(variable, self._pooled(cells, bins, survey.rows))
-        return (yield from self._learn_numeric(survey, variable, values))
+        def learn_alone(own: Survey) -> Task[Encoder]:
+            weight = None if weights is None else own.selection.values(weights)
+            if encoding == "onehot" or variable.kind == "text":
+                return self._learn_bins(own, variable, bins, weight)
+            return self._learn_numeric(own, variable, weight)
+
+        return (yield from survey.at_sites_of(variable, learn_alone))
+
+    def _learn_bins(self, survey: Survey, variable: Variable, bins: Bins, weights: str | None) -> Task[Encoder]:
+        cells = yield from partition_of(survey, variable)
+        if weights is not None:
+            sizes_matter = self.min_frequency > 0 or not variable.levels
+            under_weights = weighed if sizes_matter else with_enough_weighted_rows
+            cells = yield from under_weights(survey, survey.selection.values(variable), cells, weights)
+        return Binned(variable, self._pooled(cells, bins, survey.rows))
 
     def _pooled(self, cells: Sequence[Cell], bins: Bins, rows: int) -> list[Bin]:
         groups = grouped([cell.bin for cell in cells], [cell.count for cell in cells], bins)
@@ -97,30 +109,50 @@ class Preparation:
         common = [part for group in groups if (part := union(cell.bin for cell in cells[group])) not in rare]
         return [*common, union(rare)] if rare else common
 
-    def _learn_numeric(self, survey: Survey, variable: Variable, values: str) -> Task[Encoder]:
-        missing, present = yield from ask(probe(f"cbind(is.nan({values}), !is.nan({values}))", 2))
+    def _learn_numeric(self, survey: Survey, variable: Variable, weights: str | None) -> Task[Encoder]:
+        values = survey.selection.values(variable)
+        kinds = f"cbind(is.nan({values}), !is.nan({values}))"
+        found = yield [probe(kinds, 2)] + [probe(f"{kinds} & {weights} > 0", 2)] * (weights is not None)
+        missing, (weighted_missing, present) = found[0][0], found[-1]
         if present == 0:
             return Binned(variable, [ONLY_MISSING])
+        if np.isnan(missing):
+            yield from require_accepted(survey, variable)
         if missing != 0 and self.impute is None:
             raise errors.ScriptError(f"'{variable.name}' has missing values", 'Give impute="mean", or filter them out.')
-        countable = not np.isnan([missing, present]).any()
         fill = float(self.impute) if isinstance(self.impute, Real) else math.nan
-        if self.impute == "mean" and countable:
-            total = f"sum(replace(target = {values}, pattern = NaN, replacement = 0)) / sum(!is.nan({values}))"
-            [fill] = yield from ask(optional(total if missing else f"mean({values})"))
+        few_derived_gaps = np.isnan(missing) and variable.term.operator != "column"
+        if few_derived_gaps and not math.isnan(fill):
+            # Two fits with different numbers would differ by those rows alone, which an expression can choose.
+            raise errors.TooFewRows(
+                f"'{variable.name}' is missing or infinite in only a few rows at some lender, which a number of your "
+                "own would pick out",
+                f'Give impute="median". {WITHOUT_GAPS}',
+            )
+        if self.impute == "mean" and not np.isnan(found).any():
+            [fill] = yield from ask(optional(_mean_dml(values, weights, complete=missing == 0)))
         by_median = self.impute is not None and not math.isfinite(fill)
         shares = [0.5] * by_median + [self.winsorize, 1 - self.winsorize] * bool(self.winsorize)
-        cells = (yield from partition_near(survey, variable, shares)) if shares else []
+        cells = (yield from partition_near(survey, variable, shares, weights)) if shares else []
         fill = float(quantile(cells, 0.5).value if by_median else fill)
         if math.isnan(fill) and missing != 0:
+            given = f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.'
             raise errors.TooFewRows(
                 f"'{variable.name}' has missing values, and some lender has too few rows to learn a fill from",
-                f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.',
+                f"Widen `where`. {WITHOUT_GAPS}" if few_derived_gaps else given,
             )
         lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
         if self.winsorize:
             yield from _warn_if_unclipped(variable, values, cells, (lower, upper))
-        return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(self.missing_indicator and missing == 1))
+        indicator = self.missing_indicator and missing == 1 and weighted_missing == 1
+        return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(indicator))
+
+
+def _mean_dml(values: str, weights: str | None, complete: bool) -> str:
+    if complete:
+        return f"mean({values})" if weights is None else f"sum({values} * {weights}) / sum({weights})"
+    times = "" if weights is None else f" * {weights}"
+    return f"sum(replace(target = {values}, pattern = NaN, replacement = 0){times}) / sum((!is.nan({values})){times})"
 
 
 def _limits(values: str, cells: Sequence[Cell], share: float) -> Task[tuple[float, float]]:

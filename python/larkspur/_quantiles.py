@@ -8,9 +8,10 @@ from typing import NamedTuple
 import numpy as np
 
 from ._makeup import is_swollen, pieces_of, rows_in
-from ._partition import Cell, partition
+from ._partition import Cell, count_in, partition
 from ._selection import Variable
 from ._survey import THRESHOLD, Survey, Task
+from ._weighting import weighed
 
 MARGIN = 1e-4
 """A quantile that falls this near to the edge of a bin may rest on a row beyond it."""
@@ -27,28 +28,33 @@ class Quantile(NamedTuple):
     resolution: float
 
 
-def partition_near(survey: Survey, variable: Variable, shares: Sequence[float]) -> Task[list[Cell]]:
+def partition_near(
+    survey: Survey, variable: Variable, shares: Sequence[float], weights: str | None = None
+) -> Task[list[Cell]]:
     """Divides only around the shares, and at the top, where missing cells that are too few to count may lie.
 
     What is few at one lender may be many at another, and swell a bin. Missing cells must not then be ranked as high
-    values, nor other values be taken for the bin's mode.
+    values, nor other values be taken for the bin's mode. Under `weights` no count tells where a share lies, so all
+    is divided, and the cells are weighed.
     """
     values = survey.selection.values(variable)
-    cells = yield from _divided_near(survey, values, shares)
-    if len(survey.selection.holdings) == 1:
-        return cells
-    top = cells[-1]
+    cells = yield from _divided_near(survey, values, shares) if weights is None else partition(survey, values, {})
+    top, several = cells[-1], len(survey.selection.holdings) > 1
     is_told = len(cells) > 1 or top.mode is not None or is_swollen(survey, top)
-    if top.bin.is_interval and top.bin.missing and is_told and _is_large(survey, top):
+    if several and top.bin.is_interval and top.bin.missing and is_told and _is_large(survey, top):
         rows = rows_in(survey, variable, top)
         if rows and (absent := float(rows.fewest[-1])) >= THRESHOLD:
-            cells = yield from _divided_near(survey, values, [share * (1 - absent / survey.rows) for share in shares])
+            if weights is None:
+                present = 1 - absent / survey.rows
+                cells = yield from _divided_near(survey, values, [share * present for share in shares])
             cells[-1] = replace(cells[-1], absent=absent)
-    intervals = [cell for cell in cells if cell.bin.is_interval]
-    for at in sorted({_place(intervals, share)[0] for share in shares}) if intervals else ():
-        if is_swollen(survey, cells[at]) or (cells[at].mode is not None and _is_large(survey, cells[at])):
-            cells[at] = replace(cells[at], pieces=tuple(pieces_of(survey, variable, cells[at])))
-    return cells
+    sized = list(cells) if weights is None else (yield from weighed(survey, values, cells, weights))
+    intervals = [cell for cell in sized if cell.bin.is_interval]
+    for at in sorted({_place(intervals, share)[0] for share in shares}) if several and intervals else ():
+        cell = sized[at].scaled_to(count_in(cells, sized[at].bin))
+        if is_swollen(survey, cell) or (cell.mode is not None and _is_large(survey, cell)):
+            sized[at] = replace(cell, pieces=tuple(pieces_of(survey, variable, cell))).scaled_to(sized[at].count)
+    return sized
 
 
 def _is_large(survey: Survey, cell: Cell) -> bool:

@@ -134,6 +134,19 @@ class Survey:
         return np.choose(kinds.astype(int), [values, np.nan, np.inf, -np.inf])[1:]
 
 
+def require_accepted(survey: Survey, variable: Variable) -> Task[None]:
+    """An expression may hold a filter of a few rows. Every aggregate of it is then refused, however many rows it has."""
+    if variable.term.operator == "column":
+        return
+    values = survey.selection.values(variable)
+    if np.isnan((yield from ask(probe(f"is.nan({values}) | {values} <= Inf", 1)))[0]):
+        raise errors.TooFewRows(
+            f"a part of the expression '{variable.name}' picks out only a few rows at some lender",
+            "A condition that multiplies, and fillna of a derived value, need 50 rows or none on either side. "
+            'Widen that condition, leave the gaps to `impute`, or bound the argument, as in "log(max(x, 1))".',
+        )
+
+
 PROBE = """probe = function(Matrix[Double] M) return (Matrix[Double] found) {
   found = matrix(0, rows = 1, cols = ncol(M))
   for (j in 1:ncol(M)) { found[1, j] = ifRefused(max(M[, j]), NaN) }

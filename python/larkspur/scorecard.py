@@ -1,27 +1,48 @@
 """A logistic model, scaled to points."""
 
+import json
 import math
-from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
 from . import _arguments
-from ._encoders import Binned
+from ._bins import MISSING, Bin, edge_text
+from ._coding import OTHER
+from ._encoders import Binned, Encoder, Numeric
 from ._labels import Matrix, table
 
 if TYPE_CHECKING:
     from ._linear_model import LinearModel
 
+ANY_OTHER = "(any other)"
+INFINITE = "(infinite)"
+
+
+class _Line(NamedTuple):
+    """One row of the table. `lower` and `upper` are the exact edges of the numbers to which it applies."""
+
+    bin: str
+    points: float
+    lower: float = math.nan
+    upper: float = math.nan
+    per_unit: bool = False
+
 
 @dataclass(frozen=True, repr=False)
 class Scorecard:
-    """A row scores `base`, plus the points in `table` of each of its bins. More points are safer. Nothing is rounded."""
+    """A row scores `base`, plus the points of one line of `table` for each column. More points are safer.
+
+    A cell to which no line applies has no score: that is a missing one, where the model has nothing to fill it with.
+    """
 
     table: Any
     base: float
     _model: "LinearModel"
     _factor: float
+    _whole: bool = False
 
     @staticmethod
     def of(model: "LinearModel", points: float, odds: float, pdo: float, good: Any) -> "Scorecard":
@@ -31,35 +52,98 @@ class Scorecard:
         classes = model.classes_.tolist()
         _arguments.one_of("good", good, [*classes, None])
         factor = pdo / math.log(2) * (1 if good == classes[1] else -1)
-        rows: list[tuple[str, str, float]] = []
-        slopes = iter(np.ravel(model.coef_))
-        for encoder in model._encoders:
-            earned = factor * encoder.loadings @ [next(slopes) for _ in encoder.features] + 0.0
-            labels = encoder.labels if isinstance(encoder, Binned) else ["for each unit", "if missing"]
-            rows += [(encoder.variable.name, label, value) for label, value in zip(labels, earned)]
-        rows += [(offset.variable.name, "for each unit", factor) for offset in model._offsets]
         base = points - abs(factor) * math.log(odds) + factor * np.ravel(model.intercept_)[0]
-        return Scorecard(
-            table(dict(zip(("column", "bin", "points"), zip(*rows))), range(len(rows))), base, model, factor
-        )
+        return Scorecard(_table(model, factor, whole=False), base, model, factor)
+
+    def rounded(self) -> "Scorecard":
+        """The same card in whole points. Points for each unit are rounded once they are multiplied by the value."""
+        whole = _table(self._model, self._factor, whole=True)
+        return replace(self, table=whole, base=float(round(self.base)), _whole=True)
 
     def score(self, X: Any) -> Matrix:
         """The points of one's own raw rows."""
-        points: Matrix = self.base + self._factor * (
-            self._model.decision_function(X) - np.ravel(self._model.intercept_)
-        )
+        points: Matrix = self.base + np.asarray(self.breakdown(X)).sum(axis=1)
         return points
 
     def breakdown(self, X: Any) -> Any:
         """The points that each row earns from each column. The lowest are the reasons for a refusal of credit."""
-        encoders = self._model._encoders + self._model._offsets
-        slopes = np.append(self._model.coef_, np.ones(len(self._model._offsets)))
-        earned = self._factor * self._model._transformed(X, encoders) * slopes
-        blocks = np.split(earned, np.cumsum([len(encoder.features) for encoder in encoders])[:-1], axis=1)
+        encoders, slopes = zip(*_slopes(self._model, self._factor))
+        features = self._model._transformed(X, list(encoders))
+        blocks = np.split(features, np.cumsum([len(own) for own in slopes])[:-1], axis=1)
         columns: dict[str, Matrix] = {}
-        for encoder, block in zip(encoders, blocks):
-            columns[encoder.variable.name] = columns.get(encoder.variable.name, 0) + block.sum(axis=1)
-        return table(columns, X.index if hasattr(X, "iloc") else range(len(earned)))
+        for encoder, block, own in zip(encoders, blocks, slopes):
+            earned = np.round(block @ own) if self._whole else block @ own
+            columns[encoder.variable.name] = columns.get(encoder.variable.name, 0) + earned
+        return table(columns, X.index if hasattr(X, "iloc") else range(len(features)))
 
     def __repr__(self) -> str:
-        return f"{self.table!r}\nbase points {self.base:.1f}"
+        """Every line, and enough digits to score by."""
+        if not hasattr(self.table, "iloc"):
+            return f"{self.table!r}\nbase points {self.base:.10g}"
+        lines = self.table[["column", "bin", "points"]].to_string(float_format="{:.10g}".format)
+        return f"{lines}\nbase points {self.base:.10g}"
+
+
+def _slopes(model: "LinearModel", factor: float) -> list[tuple[Encoder, Matrix]]:
+    """The points for one unit of each of an encoder's features."""
+    encoders = model._encoders + model._offsets
+    slopes = factor * np.append(model.coef_, np.ones(len(model._offsets)))
+    return list(zip(encoders, np.split(slopes, np.cumsum([len(encoder.features) for encoder in encoders])[:-1])))
+
+
+def _table(model: "LinearModel", factor: float, whole: bool) -> Any:
+    rows = []
+    for encoder, slopes in _slopes(model, factor):
+        lines_of = _lines_of_bins if isinstance(encoder, Binned) else _lines_of_numbers
+        for line in lines_of(encoder, slopes, scores_missing=not model._needs_every_cell(encoder)):
+            points = round(line.points) if whole and not line.per_unit else line.points
+            rows.append((encoder.variable.name, line.bin, points + 0.0, line.lower, line.upper))
+    columns = dict(zip(("column", "bin", "points", "lower", "upper"), zip(*rows)))
+    frame = table(columns, range(len(rows)))
+    # Without pandas a table holds only numbers, so the text must go into its labels.
+    return frame if hasattr(frame, "iloc") else table(columns, [f"{column}: {part}" for column, part, *_ in rows])
+
+
+def _lines_of_numbers(encoder: Numeric, slopes: Matrix, scores_missing: bool) -> Iterator[_Line]:
+    kind, lower, upper = encoder.variable.kind, encoder.lower, encoder.upper
+    if math.isfinite(lower):
+        yield _Line(f"if below {edge_text(lower, kind)}", slopes[0] * lower, -math.inf, lower)
+    unit = "day since 1970-01-01" if kind == "date" else "unit"
+    yield _Line(f"for each {unit}", slopes[0], lower, upper, per_unit=True)
+    if math.isfinite(upper):
+        yield _Line(f"if above {edge_text(upper, kind)}", slopes[0] * upper, upper, math.inf)
+    if scores_missing:
+        yield _Line("if missing", missing := _points(encoder, slopes, math.nan))
+        if _infinite_is_missing(encoder):
+            yield _Line("if infinite", missing)
+
+
+def _lines_of_bins(encoder: Binned, slopes: Matrix, scores_missing: bool) -> Iterator[_Line]:
+    kind = encoder.variable.kind
+    levels = {code: _unmistakable(level) for code, level in encoder.variable.levels.items()}
+    for part, points in zip(encoder.bins, encoder.loadings @ slopes):
+        yield _Line(part.label(kind, levels), points, *((part.lower, part.upper) if part.is_interval else ()))
+    if unseen := sorted(levels.keys() - {code for part in encoder.bins for code in part.codes}):
+        yield _Line(Bin(codes=tuple(unseen)).label(kind, levels), 0)
+    if scores_missing:
+        if not any(part.missing for part in encoder.bins):
+            yield _Line(MISSING, 0)
+        if _infinite_is_missing(encoder):
+            yield _Line(INFINITE, _points(encoder, slopes, math.nan))
+    if kind == "text":
+        other = next((code for code, level in levels.items() if level == OTHER), 0)
+        yield _Line(ANY_OTHER, _points(encoder, slopes, other))
+
+
+def _points(encoder: Encoder, slopes: Matrix, value: float) -> float:
+    return float((encoder.transform(np.array([value])) @ slopes)[0])
+
+
+def _infinite_is_missing(encoder: Encoder) -> bool:
+    return encoder.variable.term.operator == "Finite"
+
+
+def _unmistakable(level: str) -> str:
+    """Quotes a level that could be read as two levels, or as a line of the table's own."""
+    is_plain = "|" not in level and not level.startswith('"') and level not in (MISSING, ANY_OTHER)
+    return level if is_plain else json.dumps(level, ensure_ascii=False)

@@ -9,7 +9,7 @@ from . import _arguments, errors
 from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, union
 from ._comparison import Cohort, hidden_shift, shared_bins, shift_within_cells, terms
 from ._labels import Matrix
-from ._partition import partition
+from ._partition import partition_of
 from ._selection import Variable
 from ._snapshot import Snapshot, restarting
 from ._survey import Survey
@@ -67,7 +67,7 @@ def compare(surveys: list[Survey], variable: Variable, bins: Bins) -> Stability:
     """Beside the counts of the two cohorts' histograms, it asks only what their large bins are made of."""
     check_bins(bins)
     with surveys[0].snapshot.side_by_side(len(surveys)) as both:
-        sides = list(both.map(lambda s: s.run(partition(s, s.selection.values(variable), variable.levels)), surveys))
+        sides = list(both.map(lambda s: s.run(partition_of(s, variable)), surveys))
     compared = [Cohort(survey, survey.selection.values(variable), cells) for survey, cells in zip(surveys, sides)]
     shared, counts = shared_bins(compared)
     if not np.array_equal(bins, 1):

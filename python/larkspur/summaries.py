@@ -9,10 +9,12 @@ import numpy as np
 
 from . import _arguments, _dml, errors
 from ._bins import ONLY_MISSING, Bin, Bins, check_bins, common_bins, grouped, indicators, union
-from ._classing import merged_for
+from ._expressions import Term
 from ._labels import Matrix, labelled, table
-from ._partition import Cell, count_in, partition
+from ._merging import merged_for
+from ._partition import Cell, count_in, partition, partition_of
 from ._quantiles import Quantile, partition_near, quantile
+from ._risk import Outcome
 from ._selection import Columns, Variable
 from ._snapshot import Snapshot, restarting
 from ._survey import Question, Survey, Task, ask, optional, probe, together
@@ -77,7 +79,7 @@ def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, w
     survey = Survey(Snapshot(client), dataset, where)
     variable = survey.selection.variable(column)
     check_bins(bins)
-    cells = _grouped(survey.run(partition(survey, survey.selection.values(variable), variable.levels)), bins)
+    cells = _grouped(survey.run(partition_of(survey, variable)), bins)
     counts = np.array([cell.count for cell in cells])
     return bin_table(
         variable, [cell.bin for cell in cells], {"count": counts.astype(int), "share": counts / survey.rows}
@@ -108,8 +110,8 @@ def means(
         raise TypeError("`by` takes one column: for a table by two, call this with each level of the other in `where`")
     group = survey.selection.variable(by)
     keys, values = survey.selection.values(group), [survey.selection.values(variable) for variable in variables]
-    cells = survey.run(partition(survey, keys, group.levels))
-    merges = survey.run(together(_bins_for_mean(survey, keys, cells, column) for column in values))
+    cells = survey.run(partition_of(survey, group))
+    merges = survey.run(together(_bins_for_mean(survey, group, cells, variable) for variable in variables))
     shared = common_bins([cell.bin for cell in cells] + [part for merge in merges for part in merge])
     cells = _grouped([Cell(part, count_in(cells, part)) for part in shared], bins)
     member = indicators(keys, [cell.bin for cell in cells])
@@ -206,15 +208,18 @@ def _mean(survey: Survey, variable: Variable) -> Task[float]:
     return float((yield from ask(optional(f"{total} / sum(!is.nan({values}))")))[0])
 
 
-def _bins_for_mean(survey: Survey, keys: str, cells: Sequence[Cell], values: str) -> Task[list[Bin]]:
+def _bins_for_mean(survey: Survey, group: Variable, cells: Sequence[Cell], variable: Variable) -> Task[list[Bin]]:
     """The mean of a 0/1 column is a count, and so is the divisor of a column with missing cells. Both bind the bins.
 
     So does their difference, the count of the zeros.
     """
+    values, term = survey.selection.values(variable), variable.term
     missing, other = yield from ask(probe(f"cbind(is.nan({values}), {values} < 0 | {values} > 0 & {values} != 1)", 2))
-    flags = [f"is.nan({values})"] * bool(missing != 0) + [f"({values} == 1)"] * bool(other == 0)
-    flags += [f"({values} == 0)"] * bool(missing != 0 and other == 0)
-    merges = yield from together(merged_for(survey, keys, cells, flag) for flag in flags)
+    zero, one = (Term("Eq", (term, Term("constant", (value,)))) for value in (0.0, 1.0))
+    flags = [Term("isna", (term,))] * bool(missing != 0) + [one] * bool(other == 0)
+    flags += [zero] * bool(missing != 0 and other == 0)
+    outcomes = [Outcome(Variable(variable.name, flag)) for flag in flags]
+    merges = yield from together(merged_for(survey, group, cells, outcome) for outcome in outcomes)
     return [part for merge in merges for part in merge]
 
 

@@ -12,7 +12,7 @@ from ._classing import Classed, Label, binary_label, classed, classed_across_sit
 from ._labels import Matrix, table
 from ._partition import partition
 from ._snapshot import Snapshot, restarting
-from ._survey import Question, Survey, Task, ask, optional, together
+from ._survey import Question, Survey, Task, ask, optional, require_accepted, together
 
 if TYPE_CHECKING:
     from .client import Client
@@ -71,6 +71,7 @@ def validate(
     variable = survey.selection.variable(score)
     if variable.kind == "text":
         raise ValueError(f"'{score}' is text, and ranks nothing: ask for its weights of evidence")
+    survey.run(survey.at_sites_of(variable, lambda own: require_accepted(own, variable)))
     scores, sites = survey.selection.values(variable), survey.selection.sites(variable)
     return of_scores(survey, scores, sites, label, bins, logs=None)
 

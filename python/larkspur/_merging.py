@@ -1,0 +1,122 @@
+"""Merges a partition's bins until every site will count each class of rows in each of them."""
+
+from collections.abc import Sequence
+from itertools import combinations, pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from ._bins import ONLY_MISSING, Bin, equal_shares, in_order, indicators, union
+from ._labels import Matrix
+from ._partition import MOST_PARTS, Cell, Run, count_in, finest_runs
+from ._risk import Outcome, event_rates
+from ._selection import Variable
+from ._survey import Survey, Task, probe, together
+
+MOST_CUTS = 128
+LEVELS_IN_A_QUESTION = 2000
+
+
+class _Rated(NamedTuple):
+    bin: Bin
+    rows: float
+    rate: float
+
+    def joined(self, other: "_Rated") -> "_Rated":
+        rows = self.rows + other.rows
+        return _Rated(union([self.bin, other.bin]), rows, (self.rows * self.rate + other.rows * other.rate) / rows)
+
+    def distance(self, other: "_Rated") -> float:
+        """Pearson's chi-square of the two, which is about the information that their union would lose."""
+        both = self.joined(other)
+        return self.rows * other.rows / both.rows * (self.rate - other.rate) ** 2 / (both.rate * (1 - both.rate))
+
+
+def merged_for(survey: Survey, variable: Variable, cells: Sequence[Cell], outcome: Outcome) -> Task[list[Bin]]:
+    """An interval merges with those beside it. A level, or the missing cells, join the bin that is nearest in risk."""
+    merger = Merger(survey, survey.selection.values(variable), outcome.classes(survey.selection))
+    intervals = [cell for cell in cells if cell.bin.is_interval]
+    bins = (yield from merger.of_runs(intervals)) if intervals else []
+    bins += [cell.bin for cell in cells[len(intervals) :]]
+    if len(intervals) == len(cells) or (lawful := (yield from merger.lawful(bins))).all():
+        return bins
+    if len(bins) <= 2:
+        return [union(bins)]
+    rates = event_rates(survey, variable, bins, outcome)
+    if intervals:
+        return (yield from _with_missing_joined(merger, bins[:-1], rates[:-1], rates[-1]))
+    rated = [_Rated(part, count_in(cells, part), rate) for part, rate in zip(bins, rates, strict=True)]
+    return (yield from _by_risk(merger, rated, dict(zip(bins, lawful, strict=True))))
+
+
+def smallest_merged(cells: Sequence[Cell], most: int) -> list[Cell]:
+    """Merges the smallest bin with its smaller neighbour, until there are only so many."""
+    cells = list(cells)
+    while len(cells) > most:
+        smallest = min(range(len(cells)), key=lambda at: cells[at].count)
+        pairs = [slice(at, at + 2) for at in (smallest - 1, smallest) if 0 <= at < len(cells) - 1]
+        pair = min(pairs, key=lambda pair: sum(cell.count for cell in cells[pair]))
+        cells[pair] = [Cell(union(cell.bin for cell in cells[pair]), sum(cell.count for cell in cells[pair]))]
+    return cells
+
+
+def _with_missing_joined(merger: "Merger", intervals: list[Bin], rates: Matrix, missing: float) -> Task[list[Bin]]:
+    lawful = yield from merger.lawful([union([part, ONLY_MISSING]) for part in intervals])
+    if not lawful.any():
+        return [union([*intervals, ONLY_MISSING])]
+    host = np.where(lawful, abs(rates - missing), np.inf).argmin()
+    return [union([part, ONLY_MISSING]) if at == host else part for at, part in enumerate(intervals)]
+
+
+def _by_risk(merger: "Merger", rated: list[_Rated], lawful: dict[Bin, bool]) -> Task[list[Bin]]:
+    """In each round, every bin that is refused joins the nearer of its two neighbours in risk, if that is still free."""
+    while len(rated) > 1 and not all(lawful[one.bin] for one in rated):
+        rated.sort(key=lambda one: one.rate)
+        gaps = [np.inf, *(left.distance(right) for left, right in pairwise(rated)), np.inf]
+        # Gap number `at` lies between the bins `at - 1` and `at`.
+        wanted = {at + int(gaps[at + 1] < gaps[at]) for at, one in enumerate(rated) if not lawful[one.bin]}
+        closed: set[int] = set()
+        for at in sorted(wanted, key=gaps.__getitem__):
+            if not {at - 1, at + 1} & closed:
+                closed.add(at)
+        joined = [rated[at - 1].joined(rated[at]) for at in sorted(closed)]
+        rated = joined + [one for at, one in enumerate(rated) if not {at, at + 1} & closed]
+        unions = [one.bin for one in joined]
+        lawful |= zip(unions, (yield from merger.lawful(unions)), strict=True)
+    return in_order(one.bin for one in rated)
+
+
+class Merger:
+    """`classes` has DML for each class of rows. A bin is lawful if it has some of each, and every site will count them."""
+
+    def __init__(self, survey: Survey, values: str, classes: Sequence[str]) -> None:
+        self._values = values
+        self._classes = classes
+        self._least_bin = survey.least_bin * len(classes)
+
+    def of_runs(self, cells: Sequence[Cell]) -> Task[list[Bin]]:
+        """The finest lawful unions of adjacent cells."""
+        if len(cells) == 1 or sum(cell.count for cell in cells) < 2 * self._least_bin:
+            return [union(cell.bin for cell in cells)]
+        starts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_PARTS)] + [len(cells)]
+        pieces = yield from self._finest(cells, starts, list(combinations(starts, 2)))
+        if len(pieces) == 1 and len(cells) > MOST_PARTS:
+            # Where events are scarce, the only place to cut may lie between those that were tried.
+            cuts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_CUTS)][1:]
+            halves = [run for cut in cuts for run in ((0, cut), (cut, len(cells)))]
+            pieces = yield from self._finest(cells, range(len(cells) + 1), halves)
+        if len(pieces) == 1:
+            return [union(cell.bin for cell in cells)]
+        finer = yield from together(self.of_runs(cells[start:end]) for start, end in pieces)
+        return [part for bins in finer for part in bins]
+
+    def lawful(self, bins: list[Bin]) -> Task[Matrix]:
+        size = max(1, LEVELS_IN_A_QUESTION // max(1, *(len(part.codes) for part in bins)))
+        groups = [bins[start : start + size] for start in range(0, len(bins), size)]
+        found = yield [probe(f"{indicators(self._values, g)} & {rows}", len(g)) for rows in self._classes for g in groups]
+        each: Matrix = (np.concatenate(found).reshape(-1, len(bins)) == 1).all(axis=0)
+        return each
+
+    def _finest(self, cells: Sequence[Cell], cuts: Sequence[int], runs: list[Run]) -> Task[list[Run]]:
+        found = yield from self.lawful([union(cell.bin for cell in cells[start:end]) for start, end in runs])
+        return finest_runs(cuts, {run for run, lawful in zip(runs, found, strict=True) if lawful})
