@@ -69,7 +69,7 @@ def _with_missing_joined(merger: "Merger", intervals: list[Bin], rates: Matrix, 
 
 
 def _by_risk(merger: "Merger", rated: list[_Rated], lawful: dict[Bin, bool]) -> Task[list[Bin]]:
-    """In each round, every bin that is refused joins the nearer of its two neighbours in risk, if that is still free."""
+    """In each round, every bin that is refused joins the nearer of its neighbours in risk, if that is free."""
     while len(rated) > 1 and not all(lawful[one.bin] for one in rated):
         rated.sort(key=lambda one: one.rate)
         gaps = [np.inf, *(left.distance(right) for left, right in pairwise(rated)), np.inf]
@@ -87,7 +87,7 @@ def _by_risk(merger: "Merger", rated: list[_Rated], lawful: dict[Bin, bool]) -> 
 
 
 class Merger:
-    """`classes` has DML for each class of rows. A bin is lawful if it has some of each, and every site will count them."""
+    """`classes` has DML for each class of rows. A bin is lawful if it has some of each, which all sites count."""
 
     def __init__(self, survey: Survey, values: str, classes: Sequence[str]) -> None:
         self._values = values
@@ -113,7 +113,8 @@ class Merger:
     def lawful(self, bins: list[Bin]) -> Task[Matrix]:
         size = max(1, LEVELS_IN_A_QUESTION // max(1, *(len(part.codes) for part in bins)))
         groups = [bins[start : start + size] for start in range(0, len(bins), size)]
-        found = yield [probe(f"{indicators(self._values, g)} & {rows}", len(g)) for rows in self._classes for g in groups]
+        members = [(indicators(self._values, group), len(group)) for group in groups]
+        found = yield [probe(f"{member} & {rows}", width) for rows in self._classes for member, width in members]
         each: Matrix = (np.concatenate(found).reshape(-1, len(bins)) == 1).all(axis=0)
         return each
 

@@ -1,7 +1,7 @@
 """Estimates each bin's event rate where some lender cannot count them all, so that bins can merge with their like.
 
-No bin is counted at a lender unless that lender can count every bin. So the counts of the merged bins, less these, never
-leave a few rows. journal/1452 has the reasons.
+No bin is counted at a lender unless that lender can count every bin. So the counts of the merged bins, less these,
+never leave a few rows. journal/1452 has the reasons.
 """
 
 import math
@@ -69,7 +69,7 @@ def _rates_at(lender: Survey, variable: Variable, bins: Sequence[Bin], outcome: 
 
 
 def _sampled_rates(lender: Survey, values: str, bins: Sequence[Bin], outcome: Outcome, found: Matrix) -> Matrix:
-    """Probes ever larger random samples of the rarer class. If 1/8 of the rows is enough for 50, a bin has about 400."""
+    """Probes ever larger random samples of the rarer class. If an eighth just makes 50, a bin has about 400."""
     selection = lender.selection
     sides = outcome.classes(selection)
     rows, totals = lender.answer(

@@ -135,7 +135,7 @@ class Survey:
 
 
 def require_accepted(survey: Survey, variable: Variable) -> Task[None]:
-    """An expression may hold a filter of a few rows. Every aggregate of it is then refused, however many rows it has."""
+    """An expression may hold a filter of a few rows. Every aggregate of it is then refused, however large."""
     if variable.term.operator == "column":
         return
     values = survey.selection.values(variable)

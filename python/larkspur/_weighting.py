@@ -1,4 +1,4 @@
-"""A partition's bins under sample weights. Rows still decide which bins a site accepts, and weights how large they are."""
+"""A partition's bins under sample weights. Rows decide which bins a site accepts, and weights their sizes."""
 
 from collections.abc import Callable, Sequence
 from itertools import compress

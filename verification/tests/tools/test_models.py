@@ -17,6 +17,7 @@ from sklearn import base, linear_model, metrics
 
 from ...harness.command import ROOT
 from .credit import BAD, members
+from .points import score_by_table
 
 FAMILY, LINK = sm.families, sm.families.links
 NUMBERS = ["Seniority", "Age", "log(Amount)", "Income"]
@@ -27,9 +28,10 @@ def frame(pooled):
     return pooled["credit_data"].join(pooled["extras"])
 
 
-def numbers(frame):
+def numbers(frame, weights=None):
     """NUMBERS, prepared by pandas."""
-    return np.column_stack([frame.Seniority, frame.Age, np.log(frame.Amount), frame.Income.fillna(frame.Income.mean())])
+    fill = np.ma.average(np.ma.masked_invalid(frame.Income), weights=weights)
+    return np.column_stack([frame.Seniority, frame.Age, np.log(frame.Amount), frame.Income.fillna(fill)])
 
 
 def reference(y, features, family, **options):
@@ -110,7 +112,7 @@ def test_a_scorecard_on_weights_of_evidence(lenders, frame, tmp_path):
     card = model.scorecard(points=600, odds=50, pdo=20)
     assert_allclose(card.score(test), 600 + 20 * np.log2((1 - p) / p / 50), rtol=1e-9)
     assert_allclose(card.base + card.breakdown(test).sum(axis=1), card.score(test), rtol=1e-9)
-    assert set(card.breakdown(test).Job.round(9)) == set(card.table.points[card.table.column == "Job"].round(9))
+    assert_allclose(score_by_table(card, test), card.score(test), rtol=1e-12)
     assert model.psi("credit_data", expected=earlier, actual=f"not {earlier}").psi < 0.01
 
     model.save(tmp_path / "model.json")
@@ -154,7 +156,8 @@ def test_families_and_links_match_statsmodels(lenders, frame, options, label, fa
 def test_weights_and_offsets(lenders, frame, tmp_path):
     model = GLM("poisson", client=lenders)
     model.fit("credit_data", "extras.claims", NUMBERS, offset="log(extras.years)", sample_weight="Time")
-    fit = reference(frame.claims, numbers(frame), FAMILY.Poisson(), exposure=frame.years, var_weights=frame.Time)
+    weighted = numbers(frame, frame.Time)
+    fit = reference(frame.claims, weighted, FAMILY.Poisson(), exposure=frame.years, var_weights=frame.Time)
     assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
     model.save(tmp_path / "model.json")
     assert_allclose(larkspur.load(tmp_path / "model.json").predict(frame), fit.fittedvalues, rtol=1e-9)
@@ -166,7 +169,7 @@ def test_weights_and_offsets(lenders, frame, tmp_path):
     assert_allclose(balanced.coef_, fit.fit(numbers(frame), frame.late).coef_, rtol=1e-8)
 
     ridge = Ridge(1e5, client=lenders).fit("credit_data", "Price", NUMBERS, sample_weight="Time")
-    assert_allclose(ridge.coef_, linear_model.Ridge(1e5).fit(numbers(frame), frame.Price, frame.Time).coef_, rtol=1e-9)
+    assert_allclose(ridge.coef_, linear_model.Ridge(1e5).fit(weighted, frame.Price, frame.Time).coef_, rtol=1e-9)
 
 
 def test_the_elastic_net_matches_scikit_learn(lenders, frame):

@@ -54,6 +54,19 @@ def test_a_logit_may_be_weighted_by_the_bureaus_column(joined, frame):
     assert_allclose(model.coef_, fit.coef_, rtol=1e-9)
 
 
+def test_the_bureaus_weights_reach_the_weights_of_evidence(joined, frame):
+    model = LogisticRegression(penalty=None, encoding="woe", client=joined)
+    model.fit("bureau", BAD, ["Records"], sample_weight="Seniority")
+    rates = ((frame.Status == "bad") * frame.Seniority).groupby(frame.Records).sum()
+    rates /= frame.Seniority.groupby(frame.Records).sum()
+    assert_allclose(model.predict_proba({"Records": rates.index})[:, 1], rates, rtol=1e-9)
+
+
+def test_levels_that_merge_across_the_sites_are_pointed_out(joined):
+    with pytest.warns(UserWarning, match="by their order and not by their risk"):
+        joined.woe("bureau", "Job", BAD, where="Age < 23")
+
+
 @pytest.mark.parametrize("column", ["Income", "Job"])
 def test_weights_of_evidence_of_the_bureaus_columns(joined, frame, column):
     table = joined.woe("bureau", column, BAD).table

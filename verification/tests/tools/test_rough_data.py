@@ -339,7 +339,8 @@ def test_rare_levels_are_pooled_under_weights_of_evidence_too(client):
 def test_a_scorecards_parts_add_up_with_an_offset(client):
     card = LogisticRegression(client=client).fit("loans", "y", ["x"], offset="ltv").scorecard()
     assert_allclose(card.base + card.breakdown(LOANS).sum(axis=1), card.score(LOANS), rtol=1e-12)
-    assert list(card.table.column) == ["x", "ltv"]
+    assert list(card.table.column) == ["x", "x", "ltv"]
+    assert list(card.table.bin) == ["for each unit", "if missing", "for each unit"]
 
 
 def test_a_weight_of_one_changes_no_standard_error(client):
