@@ -8,7 +8,7 @@ import numpy as np
 
 from ._bins import ONLY_MISSING, Bin, equal_shares, in_order, indicators, union
 from ._labels import Matrix
-from ._partition import MOST_PARTS, Cell, Run, count_in, finest_runs
+from ._partition import MOST_PARTS, Cell, Run, count_in, finest_runs, joined
 from ._risk import Outcome, event_rates
 from ._selection import Variable
 from ._survey import Survey, Task, probe, together
@@ -55,8 +55,8 @@ def smallest_merged(cells: Sequence[Cell], most: int) -> list[Cell]:
     while len(cells) > most:
         smallest = min(range(len(cells)), key=lambda at: cells[at].count)
         pairs = [slice(at, at + 2) for at in (smallest - 1, smallest) if 0 <= at < len(cells) - 1]
-        pair = min(pairs, key=lambda pair: sum(cell.count for cell in cells[pair]))
-        cells[pair] = [Cell(union(cell.bin for cell in cells[pair]), sum(cell.count for cell in cells[pair]))]
+        pair = min(pairs, key=lambda pair: cells[pair.start].count + cells[pair.start + 1].count)
+        cells[pair] = [joined(cells[pair])]
     return cells
 
 
@@ -79,9 +79,9 @@ def _by_risk(merger: "Merger", rated: list[_Rated], lawful: dict[Bin, bool]) -> 
         for at in sorted(wanted, key=gaps.__getitem__):
             if not {at - 1, at + 1} & closed:
                 closed.add(at)
-        joined = [rated[at - 1].joined(rated[at]) for at in sorted(closed)]
-        rated = joined + [one for at, one in enumerate(rated) if not {at, at + 1} & closed]
-        unions = [one.bin for one in joined]
+        grown = [rated[at - 1].joined(rated[at]) for at in sorted(closed)]
+        rated = grown + [one for at, one in enumerate(rated) if not {at, at + 1} & closed]
+        unions = [one.bin for one in grown]
         lawful |= zip(unions, (yield from merger.lawful(unions)), strict=True)
     return in_order(one.bin for one in rated)
 

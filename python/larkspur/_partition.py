@@ -82,6 +82,10 @@ def divided(survey: Survey, values: str, cell: Cell, wanted: Wanted) -> Task[lis
     return _Intervals(survey, values, wanted).within(cell)
 
 
+def joined(cells: Sequence[Cell]) -> Cell:
+    return Cell(union(cell.bin for cell in cells), sum(cell.count for cell in cells))
+
+
 def count_in(cells: Sequence[Cell], part: Bin) -> float:
     """The bin must be a union of the cells."""
     return sum(cell.count for cell in cells if cell.bin.overlaps(part))

@@ -5,10 +5,10 @@ from itertools import compress
 
 import numpy as np
 
-from ._bins import ONLY_MISSING, Bin, indicators, union
+from ._bins import ONLY_MISSING, Bin, indicators
 from ._labels import Matrix
 from ._merging import Merger, smallest_merged
-from ._partition import Cell, count_in, with_rare_pooled
+from ._partition import Cell, count_in, joined, with_rare_pooled
 from ._survey import Question, Survey, Task, ask, probe
 
 
@@ -32,7 +32,7 @@ def with_enough_weighted_rows(survey: Survey, values: str, cells: Sequence[Cell]
     elif bins[-1] == ONLY_MISSING and lawful[-1]:
         bins = [*(yield from merger.of_runs(cells[:-1])), ONLY_MISSING]
     else:
-        bins = yield from merger.of_runs(_with_missing_on_top(cells))
+        bins = yield from merger.of_runs([*cells[:-2], joined(cells[-2:])] if bins[-1] == ONLY_MISSING else cells)
     unchanged = {cell.bin: cell for cell in cells}
     return [unchanged.get(part) or Cell(part, count_in(cells, part)) for part in bins]
 
@@ -64,9 +64,3 @@ def coarsened_until_answered(
     while np.isnan(answer := (yield from ask(question([cell.bin for cell in cells])))).any() and len(cells) > 1:
         cells = smallest_merged(cells, 2 * len(cells) // 3)
     return list(cells), answer
-
-
-def _with_missing_on_top(cells: list[Cell]) -> list[Cell]:
-    if cells[-1].bin != ONLY_MISSING:
-        return cells
-    return [*cells[:-2], Cell(union(cell.bin for cell in cells[-2:]), cells[-2].count + cells[-1].count)]

@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _arguments, _dml, errors
-from ._bins import ONLY_MISSING, Bin, Bins, check_bins, common_bins, grouped, indicators, union
+from ._bins import ONLY_MISSING, Bin, Bins, check_bins, common_bins, grouped, indicators
 from ._expressions import Term
 from ._labels import Matrix, labelled, table
 from ._merging import merged_for
-from ._partition import Cell, count_in, partition, partition_of
+from ._partition import Cell, count_in, joined, partition, partition_of
 from ._quantiles import Quantile, partition_near, quantile
 from ._risk import Outcome
 from ._selection import Columns, Variable
@@ -225,7 +225,7 @@ def _bins_for_mean(survey: Survey, group: Variable, cells: Sequence[Cell], varia
 
 def _grouped(cells: list[Cell], bins: Bins) -> list[Cell]:
     groups = grouped([cell.bin for cell in cells], [cell.count for cell in cells], bins)
-    return [Cell(union(c.bin for c in cells[group]), sum(c.count for c in cells[group])) for group in groups]
+    return [joined(cells[group]) for group in groups]
 
 
 def _description(survey: Survey, variable: Variable, shares: list[float]) -> Task[dict[str, Any]]:

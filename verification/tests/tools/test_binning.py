@@ -101,7 +101,7 @@ def test_fills_limits_and_shares_are_weighted(client):
     known = LOANS.dropna(subset="gappy")
     assert_allclose(features.gappy[LOANS.gappy.isna()], np.average(known.gappy, weights=known.w), rtol=1e-9)
     assert share(features.filter(like="x=").iloc[:, 0], LOANS.w) == pytest.approx(0.5, abs=0.05)
-    assert "home=a | b | boat | (missing)" in features
+    assert "home=a | b | boat" in features
 
     model = Ridge(impute="median", winsorize=0.15, client=client).fit("loans", "income", ["x"], sample_weight="w")
     limits = model.preprocess({"x": [-99, np.nan, 99]}).x

@@ -85,6 +85,12 @@ def test_only_a_linear_model_may_mix_both_sides_columns(joined, frame):
         LogisticRegression(client=joined).fit("loans", BAD, columns)
 
 
+def test_expressions_of_both_sides_are_filled_when_a_model_is_validated(joined, frame):
+    model = Ridge(0, client=joined).fit("loans", "Price", ["log(Amount)", "log(bureau.Income)"])
+    r2 = metrics.r2_score(frame.Price, model.predict(frame))
+    assert model.validate("loans", "Price").r2 == pytest.approx(r2, rel=1e-9)
+
+
 BOTH = 'X = read("loans"); Z = read("bureau")\n'
 AGES = {"X": 'X[, "Years"]', "Z": 'Z[, "Age"]'}
 
