@@ -22,10 +22,20 @@ Bug N18.
 about 1/sqrt(50), or 14%. A level with under 50 events is taken to have 40, or the lender's own rate if that gives fewer. So a large level that is refused counts as safe, and a
 small one as average. The samples are folds, so one consortium always gets the same bins, but a copy of its data with other secrets may break a near tie the other way.
 
-**Merging.** Levels are lined up by rate. Each refused one joins the neighbour against which its chi-square is less, and the unions are probed again. The missing cells of
+**Merging.** Levels are lined up by rate. Every run of neighbours is probed, and the lawful runs with the greatest likelihood are taken. The missing cells of
 a number used to join the top interval, where risky applicants without an income met the richest. They now join the interval that is nearest in risk.
 
+The first try was greedy: each refused level joined its nearer neighbour, round after round. That swept middling levels into the pool of safe ones. The table gives the information
+value as a share of the best that lawful runs in the true order of risk allow, as the mean and the worst of 20 random books with 3 to 8 levels. The sites were simulated in NumPy.
+
+| Rows at the lenders | Smallest host | Greedy by risk | Best runs |
+|---|---|---|---|
+| 4,000 | 0.81, 0.05 | 0.90, 0.56 | 0.93, 0.56 |
+| 4,000 and 4,000 | 0.87, 0.00 | 0.86, 0.01 | 0.88, 0.01 |
+| 20,000 and 4,000 | 0.76, 0.00 | 0.92, 0.31 | 0.99, 0.93 |
+
 **Left.**
+- Levels that have under 50 events even at the largest lender can be told apart only by their sizes. In the book with 0.01, that was all six.
 - A level with under 50 *rows* at some lender is pooled by the partition, before any label is known. Pooling it by risk would give a histogram and a table of
   weights whose counts differ by those rows. Such a pool now joins the next level in order, and not the first, so that grade G meets F and not A.
 - Across sites there is no probe, and no lender can be asked alone. Levels merge in their order there, with a warning.

@@ -1,35 +1,23 @@
 """Merges a partition's bins until every site will count each class of rows in each of them."""
 
-from collections.abc import Sequence
-from itertools import combinations, pairwise
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from itertools import combinations
 
 import numpy as np
 
 from ._bins import ONLY_MISSING, Bin, equal_shares, in_order, indicators, union
 from ._labels import Matrix
-from ._partition import MOST_PARTS, Cell, Run, count_in, finest_runs, joined
+from ._partition import MOST_PARTS, Cell, Run, finest_runs, joined
 from ._risk import Outcome, event_rates
 from ._selection import Variable
 from ._survey import Survey, Task, probe, together
 
 MOST_CUTS = 128
+MOST_PARTS_OF_LEVELS = 24
 LEVELS_IN_A_QUESTION = 2000
 
-
-class _Rated(NamedTuple):
-    bin: Bin
-    rows: float
-    rate: float
-
-    def joined(self, other: "_Rated") -> "_Rated":
-        rows = self.rows + other.rows
-        return _Rated(union([self.bin, other.bin]), rows, (self.rows * self.rate + other.rows * other.rate) / rows)
-
-    def distance(self, other: "_Rated") -> float:
-        """Pearson's chi-square of the two, which is about the information that their union would lose."""
-        both = self.joined(other)
-        return self.rows * other.rows / both.rows * (self.rate - other.rate) ** 2 / (both.rate * (1 - both.rate))
+FOR_EACH_BIN = 0.01
+"""Keeps levels apart whose estimated rates are equal."""
 
 
 def merged_for(survey: Survey, variable: Variable, cells: Sequence[Cell], outcome: Outcome) -> Task[list[Bin]]:
@@ -38,15 +26,15 @@ def merged_for(survey: Survey, variable: Variable, cells: Sequence[Cell], outcom
     intervals = [cell for cell in cells if cell.bin.is_interval]
     bins = (yield from merger.of_runs(intervals)) if intervals else []
     bins += [cell.bin for cell in cells[len(intervals) :]]
-    if len(intervals) == len(cells) or (lawful := (yield from merger.lawful(bins))).all():
+    if len(intervals) == len(cells) or (yield from merger.lawful(bins)).all():
         return bins
     if len(bins) <= 2:
         return [union(bins)]
     rates = event_rates(survey, variable, bins, outcome)
     if intervals:
         return (yield from _with_missing_joined(merger, bins[:-1], rates[:-1], rates[-1]))
-    rated = [_Rated(part, count_in(cells, part), rate) for part, rate in zip(bins, rates, strict=True)]
-    return (yield from _by_risk(merger, rated, dict(zip(bins, lawful, strict=True))))
+    order = np.argsort(rates, kind="stable")
+    return in_order((yield from _by_risk(merger, [cells[at] for at in order], rates[order])))
 
 
 def smallest_merged(cells: Sequence[Cell], most: int) -> list[Cell]:
@@ -68,22 +56,21 @@ def _with_missing_joined(merger: "Merger", intervals: list[Bin], rates: Matrix, 
     return [union([part, ONLY_MISSING]) if at == host else part for at, part in enumerate(intervals)]
 
 
-def _by_risk(merger: "Merger", rated: list[_Rated], lawful: dict[Bin, bool]) -> Task[list[Bin]]:
-    """In each round, every bin that is refused joins the nearer of its neighbours in risk, if that is free."""
-    while len(rated) > 1 and not all(lawful[one.bin] for one in rated):
-        rated.sort(key=lambda one: one.rate)
-        gaps = [np.inf, *(left.distance(right) for left, right in pairwise(rated)), np.inf]
-        # Gap number `at` lies between the bins `at - 1` and `at`.
-        wanted = {at + int(gaps[at + 1] < gaps[at]) for at, one in enumerate(rated) if not lawful[one.bin]}
-        closed: set[int] = set()
-        for at in sorted(wanted, key=gaps.__getitem__):
-            if not {at - 1, at + 1} & closed:
-                closed.add(at)
-        grown = [rated[at - 1].joined(rated[at]) for at in sorted(closed)]
-        rated = grown + [one for at, one in enumerate(rated) if not {at, at + 1} & closed]
-        unions = [one.bin for one in grown]
-        lawful |= zip(unions, (yield from merger.lawful(unions)), strict=True)
-    return in_order(one.bin for one in rated)
+def _by_risk(merger: "Merger", cells: Sequence[Cell], rates: Matrix) -> Task[list[Bin]]:
+    """Cuts levels that are in the order of their rates into the lawful runs that tell the most about the label."""
+    counts = np.array([cell.count for cell in cells])
+
+    def log_likelihood(run: Run) -> float:
+        rows = counts[slice(*run)]
+        rate = rows @ rates[slice(*run)] / rows.sum()
+        return float(rows.sum() * (rate * np.log(rate) + (1 - rate) * np.log(1 - rate))) + FOR_EACH_BIN
+
+    starts = [group.start for group in equal_shares(counts.tolist(), MOST_PARTS_OF_LEVELS)] + [len(cells)]
+    pieces = yield from merger.best_runs(cells, starts, list(combinations(starts, 2)), log_likelihood)
+    if len(pieces) == 1 or len(cells) <= MOST_PARTS_OF_LEVELS:
+        return [joined(cells[start:end]).bin for start, end in pieces]
+    finer = yield from together(_by_risk(merger, cells[start:end], rates[start:end]) for start, end in pieces)
+    return [part for bins in finer for part in bins]
 
 
 class Merger:
@@ -99,12 +86,12 @@ class Merger:
         if len(cells) == 1 or sum(cell.count for cell in cells) < 2 * self._least_bin:
             return [union(cell.bin for cell in cells)]
         starts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_PARTS)] + [len(cells)]
-        pieces = yield from self._finest(cells, starts, list(combinations(starts, 2)))
+        pieces = yield from self.best_runs(cells, starts, list(combinations(starts, 2)))
         if len(pieces) == 1 and len(cells) > MOST_PARTS:
             # Where events are scarce, the only place to cut may lie between those that were tried.
             cuts = [group.start for group in equal_shares([cell.count for cell in cells], MOST_CUTS)][1:]
             halves = [run for cut in cuts for run in ((0, cut), (cut, len(cells)))]
-            pieces = yield from self._finest(cells, range(len(cells) + 1), halves)
+            pieces = yield from self.best_runs(cells, range(len(cells) + 1), halves)
         if len(pieces) == 1:
             return [union(cell.bin for cell in cells)]
         finer = yield from together(self.of_runs(cells[start:end]) for start, end in pieces)
@@ -118,6 +105,8 @@ class Merger:
         each: Matrix = (np.concatenate(found).reshape(-1, len(bins)) == 1).all(axis=0)
         return each
 
-    def _finest(self, cells: Sequence[Cell], cuts: Sequence[int], runs: list[Run]) -> Task[list[Run]]:
+    def best_runs(
+        self, cells: Sequence[Cell], cuts: Sequence[int], runs: list[Run], worth: Callable[[Run], float] = lambda _: 1
+    ) -> Task[list[Run]]:
         found = yield from self.lawful([union(cell.bin for cell in cells[start:end]) for start, end in runs])
-        return finest_runs(cuts, {run for run, lawful in zip(runs, found, strict=True) if lawful})
+        return finest_runs(cuts, {run for run, lawful in zip(runs, found, strict=True) if lawful}, worth)

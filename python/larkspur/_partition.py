@@ -91,12 +91,12 @@ def count_in(cells: Sequence[Cell], part: Bin) -> float:
     return sum(cell.count for cell in cells if cell.bin.overlaps(part))
 
 
-def finest_runs(cuts: Sequence[int], lawful: Collection[Run]) -> list[Run]:
-    """Goes from the first cut to the last by as many lawful runs as there can be. If there is no way, by one."""
+def finest_runs(cuts: Sequence[int], lawful: Collection[Run], worth: Callable[[Run], float] = lambda _: 1) -> list[Run]:
+    """Goes from the first cut to the last by the lawful runs of most worth in all. If there is no way, by one."""
     best: dict[int, list[Run]] = {cuts[0]: []}
     for end in cuts[1:]:
         if ways := [[*runs, (start, end)] for start, runs in best.items() if (start, end) in lawful]:
-            best[end] = max(ways, key=len)
+            best[end] = max(ways, key=lambda way: sum(map(worth, way)))
     return best.get(cuts[-1], [(cuts[0], cuts[-1])])
 
 
