@@ -38,6 +38,7 @@ value as a share of the best that lawful runs in the true order of risk allow, a
 - Levels that have under 50 events even at the largest lender can be told apart only by their sizes. In the book with 0.01, that was all six.
 - A level with under 50 *rows* at some lender is pooled by the partition, before any label is known. Pooling it by risk would give a histogram and a table of
   weights whose counts differ by those rows. Such a pool now joins the next level in order, and not the first, so that grade G meets F and not A.
+  A pool with missing cells still joins the first: with different hosts in two cohorts, `psi` of `Job` was left with two bins.
 - Across sites there is no probe, and no lender can be asked alone. Levels merge in their order there, with a warning.
 
 **Tests.** `test_a_bin_that_is_refused_joins_its_neighbour_in_risk` and the two after it.

@@ -106,13 +106,14 @@ def with_rare_pooled(
     """Pools the rare bins. If they are still too few, they join a common bin that makes them enough.
 
     The nearest in the levels' order is tried first, which suits grades. No label has a say, since the bins serve all.
+    Missing cells go to the first level in every cohort, or two cohorts would have fewer bins in common.
     """
     if not rare:
         return common
     pool = union(rare)
     if (yield from lawful([pool]))[0] == 1:
         return [*common, pool]
-    first = min(pool.codes, default=0)
+    first = 0 if pool.missing else min(pool.codes)
     nearest = sorted(common, key=lambda part: min((abs(code - first) for code in part.codes), default=math.inf))
     for start in range(0, len(nearest), MOST_PARTS):
         candidates = nearest[start : start + MOST_PARTS]
