@@ -16,7 +16,8 @@ import numpy as np
 from . import errors
 from ._bins import EVERYTHING, ONLY_MISSING, Bin, indicators, union
 from ._labels import Matrix
-from ._survey import Question, Survey, Task, ask, probe, together
+from ._selection import Variable
+from ._survey import Question, Survey, Task, ask, probe, require_accepted, together
 
 MAGNITUDES = sorted([0.0, *(sign * float(f"1e{power}") for sign in (-1, 1) for power in range(-6, 16))])
 MOST_PARTS = 10
@@ -47,6 +48,11 @@ class Cell:
     pieces: tuple["Cell", ...] = ()
     bulk: tuple[float, float] | None = None
 
+    def scaled_to(self, count: float) -> "Cell":
+        factor = count / self.count
+        pieces = tuple(piece.scaled_to(piece.count * factor) for piece in self.pieces)
+        return replace(self, count=count, absent=self.absent * factor, pieces=pieces)
+
     @property
     def least(self) -> float:
         return max(self.bin.lower, self.span[0]) if self.mode is None or not self.pure else self.mode
@@ -63,9 +69,21 @@ def partition(
     return _of_levels(survey, values, list(levels)) if levels else _Intervals(survey, values, wanted).partition()
 
 
+def partition_of(survey: Survey, variable: Variable) -> Task[list[Cell]]:
+    """A variable that the sites refuse altogether is an error, and not one bin."""
+    cells = yield from partition(survey, survey.selection.values(variable), variable.levels)
+    if len(cells) == 1:
+        yield from require_accepted(survey, variable)
+    return cells
+
+
 def divided(survey: Survey, values: str, cell: Cell, wanted: Wanted) -> Task[list[Cell]]:
     """Divides an interval of a wider cohort's partition further."""
     return _Intervals(survey, values, wanted).within(cell)
+
+
+def joined(cells: Sequence[Cell]) -> Cell:
+    return Cell(union(cell.bin for cell in cells), sum(cell.count for cell in cells))
 
 
 def count_in(cells: Sequence[Cell], part: Bin) -> float:
@@ -73,26 +91,32 @@ def count_in(cells: Sequence[Cell], part: Bin) -> float:
     return sum(cell.count for cell in cells if cell.bin.overlaps(part))
 
 
-def finest_runs(cuts: Sequence[int], lawful: Collection[Run]) -> list[Run]:
-    """Goes from the first cut to the last by as many lawful runs as there can be. If there is no way, by one."""
+def finest_runs(cuts: Sequence[int], lawful: Collection[Run], worth: Callable[[Run], float] = lambda _: 1) -> list[Run]:
+    """Goes from the first cut to the last by the lawful runs of most worth in all. If there is no way, by one."""
     best: dict[int, list[Run]] = {cuts[0]: []}
     for end in cuts[1:]:
         if ways := [[*runs, (start, end)] for start, runs in best.items() if (start, end) in lawful]:
-            best[end] = max(ways, key=len)
+            best[end] = max(ways, key=lambda way: sum(map(worth, way)))
     return best.get(cuts[-1], [(cuts[0], cuts[-1])])
 
 
 def with_rare_pooled(
     common: list[Bin], rare: list[Bin], lawful: Callable[[list[Bin]], Task[Matrix]]
 ) -> Task[list[Bin]]:
-    """Pools the rare bins. If they are still too few, they join the first of the common bins that makes them enough."""
+    """Pools the rare bins. If they are still too few, they join a common bin that makes them enough.
+
+    The nearest in the levels' order is tried first, which suits grades. No label has a say, since the bins serve all.
+    Missing cells go to the first level in every cohort, or two cohorts would have fewer bins in common.
+    """
     if not rare:
         return common
     pool = union(rare)
     if (yield from lawful([pool]))[0] == 1:
         return [*common, pool]
-    for start in range(0, len(common), MOST_PARTS):
-        candidates = common[start : start + MOST_PARTS]
+    first = 0 if pool.missing else min(pool.codes)
+    nearest = sorted(common, key=lambda part: min((abs(code - first) for code in part.codes), default=math.inf))
+    for start in range(0, len(nearest), MOST_PARTS):
+        candidates = nearest[start : start + MOST_PARTS]
         found = yield from lawful([union([part, pool]) for part in candidates])
         if host := next((part for part, answer in zip(candidates, found) if answer == 1), None):
             return [union([part, pool]) if part == host else part for part in common]
