@@ -15,7 +15,6 @@ from ._classing import Label, binary_label, classes_of
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator, require_finite
 from ._expressions import chain
-from ._information import approximate_errors, shows_dependence
 from ._labels import Matrix, table
 from ._links import LINKS
 from ._selection import Columns, Computed, Selection
@@ -24,6 +23,9 @@ from ._survey import UNSTABLE, Question, Survey, Task, ask, in_own_terms, probe,
 from .client import Arguments
 from .job import Result
 from .scorecard import Scorecard
+
+UNDETERMINED = "the columns do not determine the coefficients"
+"""With which glm.dml stops."""
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -72,14 +74,11 @@ class LinearModel(Estimator):
     def summary(self) -> Any:
         """The coefficients, with standard errors and two-sided tests by the normal law. The intercept comes last.
 
-        Where the sites withheld part of the Hessian, "std_error" is NaN, and the tests use "approximate_std_error".
+        Where a standard error is not known, it and its test are NaN.
         """
         self._require_fit()
         estimate, error = np.append(self.coef_, self.intercept_), np.append(self.coef_stderr_, self.intercept_stderr_)
-        columns = {"coefficient": estimate, "std_error": error}
-        if self.approximate_stderr_ is not None:
-            columns["approximate_std_error"] = error = self.approximate_stderr_
-        columns["z"] = estimate / error
+        columns = {"coefficient": estimate, "std_error": error, "z": estimate / error}
         columns["p_value"] = np.array([math.erfc(abs(z) / math.sqrt(2)) for z in columns["z"]])
         return table(columns, [*self.feature_names_, "intercept"])
 
@@ -245,31 +244,33 @@ class LinearModel(Estimator):
         if self._pairs_are_common(survey, encoders):
             with suppress(errors.TooFewRows):
                 return self._solve_with_hessian(survey, args, encoders, values)
-        result = self._run(survey, "glm.dml", {**args, "hessian": False}, encoders, values)
-        dependent = "information" in result and shows_dependence(result["information"], result["withheld"])
-        allowed = 1e-9 if self.tolerance is None else self.tolerance
-        left = [float(line.removeprefix("error left: ")) for line in result.printed if line.startswith("error left: ")]
-        if dependent or "unique: FALSE" in result.printed or not all(abs(error) <= allowed for error in left):
-            self._forget_fit()
-            raise errors.NumericallyUnstable("the columns do not determine the coefficients", UNSTABLE)
+        self._run_glm(survey, {**args, "hessian": False}, encoders, values)
 
     def _solve_with_hessian(
         self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
     ) -> None:
-        self._run(survey, "glm.dml", args, encoders, values)
+        self._run_glm(survey, args, encoders, values)
+
+    def _run_glm(self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]) -> None:
+        if self.tolerance is not None:
+            args = {**args, "tolerance": self.tolerance}
+        try:
+            self._run(survey, "glm.dml", args, encoders, values)
+        except errors.ScriptError as error:
+            if UNDETERMINED in error.message:
+                raise errors.NumericallyUnstable(UNDETERMINED, UNSTABLE, job_id=error.job_id) from None
+            raise
 
     def _keep(self, label: Label | None) -> None:
         estimates, standard_errors = self.result_["coefficients"].T
         standard_errors = np.where(standard_errors > 0, standard_errors, np.nan)
         self.coef_, self.coef_stderr_ = estimates[:-1], standard_errors[:-1]
         self.intercept_, self.intercept_stderr_ = float(estimates[-1]), float(standard_errors[-1])
-        self.approximate_stderr_ = None
-        if "information" in self.result_:
-            widths = [len(encoder.features) for encoder in self._encoders] + [1]
-            information, withheld = self.result_["information"], self.result_["withheld"]
-            self.approximate_stderr_ = approximate_errors(information, withheld, widths, self.result_.get("penalty"))
-        # Rounding may add an iteration without changing the fit, so the count is printed and is not an output.
-        self.n_iter_ = int(self.result_.printed[-1].removeprefix("iterations: ")) if self.result_.printed else 1
+        # Other rounding changes these two without changing the fit, so they are printed and are not outputs.
+        printed = dict(line.split(": ") for line in self.result_.printed)
+        self.n_iter_ = int(printed.get("iterations", 1))
+        claimed = self.result_.estimated_error
+        claimed["coefficients"] = max(claimed["coefficients"], float(printed.get("error left", 0)))
         if label is not None:
             self.classes_ = np.array(label.classes)
 

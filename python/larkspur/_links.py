@@ -31,7 +31,7 @@ def _normal(scores: Matrix) -> Matrix:
 
 
 def _normal_dml(s: str) -> str:
-    """See `normalOddPart` in glm.dml."""
+    """A logistic function less an odd part. See `scaledTail` in glm.dml."""
     return f"1 / (1 + exp(-sqrt(8) * pi * {s})) - {s} * exp(-{s} ^ 2 / 2) * ({_series_dml(s)}) / (sqrt(8) * pi)"
 
 

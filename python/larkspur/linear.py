@@ -6,11 +6,11 @@ from typing import Any
 
 import numpy as np
 
-from . import _arguments, _dml
+from . import _arguments, _dml, errors
 from ._classing import Label
-from ._encoders import Encoder, Numeric
+from ._encoders import Encoder
 from ._linear_model import LinearModel
-from ._survey import Survey
+from ._survey import Question, Survey, ask
 from .client import Arguments
 
 # Each family's power of the mean in its variance, and its links, of which the first is the default.
@@ -44,13 +44,19 @@ class Ridge(LinearModel):
     def _solve_with_hessian(
         self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
     ) -> None:
-        """ridge.dml needs only X'X, which jobs share and which partners can build by masked exchange."""
-        # Only glm.dml holds a constant column's coefficient at zero where no penalty does.
-        singular = self.alpha == 0 and any(isinstance(e, Numeric) and e.constant is not None for e in encoders)
-        if (values["weight"], values["offset"]) == ("1", "0") and not singular:
+        """ridge.dml needs only X'X, which jobs share and which partners can build by masked exchange.
+
+        Only glm.dml settles columns that are constant, or that depend on each other.
+        """
+        if (values["weight"], values["offset"]) != ("1", "0"):
+            return self._run_glm(survey, args, encoders, values)
+        try:
             self._run(survey, "ridge.dml", {"alpha": float(self.alpha)}, encoders, {"y": values["y"]})
-        else:
-            super()._solve_with_hessian(survey, args, encoders, values)
+        except errors.NumericallyUnstable as unstable:
+            try:
+                self._run_glm(survey, args, encoders, values)
+            except errors.CrossSiteRows:
+                raise unstable from None
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -89,13 +95,21 @@ class LogisticRegression(LinearModel):
     def _weights(self, survey: Survey, label: Label, weights: str) -> str:
         if self.class_weight is None:
             return weights
-        no, yes = survey.rows / 2 / (survey.rows - label.events), survey.rows / 2 / label.events
+        classes = f"(1 - {label.values})", label.values
         if isinstance(self.class_weight, Mapping):
             for name, weight in self.class_weight.items():
                 _arguments.one_of("a class in class_weight", name, label.classes)
                 _arguments.positive("a class's weight", weight)
-            no, yes = (self.class_weight.get(name, 1) for name in label.classes)
-        return f"{weights} * ({_dml.number(no)} + {_dml.number(yes - no)} * {label.values})"
+            factors = [self.class_weight.get(name, 1) for name in label.classes]
+        else:
+            totals = np.array([survey.rows - label.events, label.events])
+            if weights != "1":
+                totals = survey.run(ask(Question(_dml.cbind(f"colSums({weights} * {rows})" for rows in classes), 2)))
+            if not totals.all():
+                raise errors.ScriptError(f"sample_weight is 0 in every row of one class of '{label.name}'")
+            factors = list(totals.sum() / 2 / totals)
+        no, yes = (f"{_dml.number(factor)} * {rows}" for factor, rows in zip(factors, classes, strict=True))
+        return f"{weights} * ({no} + {yes})"
 
     def _keep(self, label: Label | None) -> None:
         """scikit-learn's classifiers have a leading axis, for the classes."""

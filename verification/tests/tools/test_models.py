@@ -70,7 +70,7 @@ def test_every_raw_column_is_fitted_scored_and_validated(lenders, pooled, datase
     assert_allclose(summary.coefficient, fit.params, rtol=1e-9, atol=1e-12)
     assert_allclose(model.predict_proba(rows)[:, 1], fit.fittedvalues, rtol=1e-9)
     assert summary.std_error.isna().all(), "some pair of levels is rare at the smallest lender"
-    assert_allclose(summary.approximate_std_error, fit.bse, rtol=0.1)
+    assert summary.z.isna().all() and summary.p_value.isna().all()
     assert_validates(model.validate(dataset, label), y, fit.fittedvalues)
 
 

@@ -182,13 +182,6 @@ def test_a_model_is_saved_whatever_its_edges_were_given_as(client, tmp_path):
     assert_array_equal(loaded.predict(LOANS), model.predict(LOANS))
 
 
-def test_a_ridges_approximate_errors_are_those_of_the_penalized_estimate(client, monkeypatch):
-    exact = Ridge(1e4, client=client).fit("loans", "claims", ["x", "z + x"]).summary()
-    monkeypatch.setattr(larkspur._estimator.Estimator, "_pairs_are_common", lambda *_: False)
-    approximate = Ridge(1e4, client=client).fit("loans", "claims", ["x", "z + x"]).summary()
-    assert_allclose(approximate.approximate_std_error, exact.std_error, rtol=1e-2)
-
-
 SPANNING = '(grade == "2") + 2 * (home == "rent")'
 """Follows from two levels that have only a few rows in common."""
 
@@ -197,14 +190,14 @@ SPANNING = '(grade == "2") + 2 * (home == "rent")'
 def test_columns_that_depend_on_each_other_across_a_withheld_block_are_refused(client, model):
     model.set_params(client=client)
     for columns in (["x", "grade", "home"], ["x", "grade", "home", f"{SPANNING} + z / 10"]):
-        assert model.fit("loans", "y", columns).result_["withheld"].any()
+        assert not model.fit("loans", "y", columns).result_.args["hessian"]
     with pytest.raises(errors.NumericallyUnstable, match="do not determine the coefficients"):
         model.fit("loans", "y", ["x", "grade", "home", SPANNING])
 
 
 def test_a_row_that_outweighs_the_rest_neither_hides_nor_feigns_a_dependence(client):
     model, columns = GLM(client=client), ["size", "grade", "home"]
-    assert model.fit("loans", "cost", columns, sample_weight="units").result_["withheld"][0, 0]
+    assert not model.fit("loans", "cost", columns, sample_weight="units").result_.args["hessian"]
     with pytest.raises(errors.NumericallyUnstable, match="do not determine the coefficients"):
         model.fit("loans", "cost", [*columns, SPANNING], sample_weight="units")
 
