@@ -1,28 +1,44 @@
-"""Fits whose optimum is hard to reach: along a dependence that only a penalty holds, or with scores far in a tail."""
+"""Fits that are easy to get wrong: under weights, along a dependence, without a Hessian, or with scores far in a tail."""
 
 import larkspur
 import numpy as np
 import pandas as pd
 import pytest
+import statsmodels.api as sm
 from larkspur import GLM, LogisticRegression, Ridge, errors
-from larkspur._information import approximate_errors
 from numpy.testing import assert_allclose
-from scipy.special import log_ndtr
+from scipy.special import expit, log_ndtr
 from scipy.stats import norm
 
 from ...harness.cluster import running_cluster
 
 ROWS = 8000
+FAMILY, LINK = sm.families, sm.families.links
+TEXT = ["home", "job"]
+"""Two of their levels meet in three rows, so a fit with both has no Hessian."""
 
 
 def _loans() -> pd.DataFrame:
     random = np.random.default_rng(1345)
     x, z, noise = random.normal(size=(3, ROWS))
-    far = np.arange(ROWS) % 40 == 0
+    row = np.arange(ROWS)
+    far = row % 40 == 0
     columns = {"x": x, "z": z, "net": np.round(2000 * (5 + x)), "y": (noise < x).astype(int), "t": x + noise}
     columns["odd"] = np.where(far, 30 + z, x)
     columns["late"] = np.where(far, 0, columns["y"])
     columns["share"] = np.where(far, 1e-4, 1)
+    columns["far"] = 20.0 * far
+    columns["home"] = np.where(row % 10 == 0, "rent", "own")
+    columns["job"] = np.where((row % 10 == 1) | np.isin(row, [0, 10, 20]), "temp", "fixed")
+    interest = random.uniform(10, 900, ROWS)
+    columns["interest"] = interest.round(2)
+    columns["gross"] = (columns["net"] + columns["interest"]).round(2)
+    columns["whole"] = columns["gross"].round()
+    columns["loss"] = random.gamma(4, 1 + expit(x))
+    columns["rate"] = random.beta(2 * expit(x), 2 * expit(-x))
+    columns["weight"] = random.exponential(size=ROWS) * (random.random(ROWS) < 0.6)
+    columns["wild"] = np.where(columns["weight"] > 0, x, 99999)
+    columns["few_zeros"] = np.where(row < 3, 0, 1 + expit(z))
     return pd.DataFrame(columns)
 
 
@@ -39,23 +55,124 @@ def client(tmp_path_factory):
         yield larkspur.connect(cluster.folder)
 
 
-@pytest.mark.parametrize("model, label", [(LogisticRegression(), "y"), (Ridge(), "t")], ids=["logistic", "ridge"])
-def test_a_fit_without_a_hessian_does_not_stop_short_along_a_dependence(client, monkeypatch, model, label):
-    """An L2 penalty gives a column's multiple that multiple of its coefficient. BFGS stops with the two exchanged."""
-    monkeypatch.setattr(larkspur._estimator.Estimator, "_pairs_are_common", lambda *_: False)
-    model.set_params(client=client)
+def design_of(model, rows=LOANS):
+    return model.preprocess(rows).assign(one=1).to_numpy()
+
+
+def assert_is_within_its_claim(model, wanted):
+    """The references are themselves good to about 1e-12."""
+    error = np.linalg.norm(model.summary().coefficient - wanted) / np.linalg.norm(wanted)
+    assert error < model.result_.estimated_error["coefficients"] + 1e-11
+
+
+@pytest.mark.filterwarnings("ignore:The .* link")
+@pytest.mark.parametrize(
+    "model, label, family",
+    [
+        (Ridge(0), "t", FAMILY.Gaussian()),
+        (GLM("gaussian", "inverse"), "loss", FAMILY.Gaussian(LINK.inverse_power())),
+        (GLM("gamma"), "loss", FAMILY.Gamma(LINK.log())),
+        (GLM("inverse_gaussian", "identity"), "loss", FAMILY.InverseGaussian(LINK.identity())),
+        (GLM("quasibinomial", "cloglog"), "rate", FAMILY.Binomial(LINK.cloglog())),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_rows_of_weight_zero_are_no_observations(client, model, label, family):
+    model.set_params(client=client).fit("loans", label, ["wild", "z"], sample_weight="weight")
+    rows = LOANS[LOANS.weight > 0]
+    reference = sm.GLM(rows[label], design_of(model, rows), family, var_weights=rows.weight)
+    fit = reference.fit(scale="X2", tol_criterion="params", tol=1e-14)
+    assert_is_within_its_claim(model, fit.params.to_numpy())
+    assert_allclose(model.summary().std_error, fit.bse, rtol=1e-9)
+    assert model.n_iter_ <= 6, "every link takes Newton's steps"
+
+
+def test_a_dispersion_whose_rows_may_not_be_counted_gives_no_tests(client):
+    model = GLM(client=client).fit("loans", "t", ["x"], sample_weight="few_zeros")
+    assert_is_within_its_claim(model, sm.WLS(LOANS.t, design_of(model), LOANS.few_zeros).fit().params.to_numpy())
+    assert model.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
+
+
+def test_balanced_classes_have_the_same_total_weight(client):
+    model = LogisticRegression(penalty=None, class_weight="balanced", client=client)
+    model.fit("loans", "y", ["x"], sample_weight="weight * (10 - 9 * y)")
+    weight = LOANS.weight * (10 - 9 * LOANS.y)
+    balanced = weight * weight.sum() / 2 / weight.groupby(LOANS.y).transform("sum")
+    reference = sm.GLM(LOANS.y, design_of(model), FAMILY.Binomial(), var_weights=balanced)
+    fit = reference.fit(tol_criterion="params", tol=1e-14)
+    assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
+
+
+@pytest.mark.parametrize(
+    "class_weight, weight, message",
+    [(None, "0 * x", "every weight is 0"), (None, "y", "no mean label"), ("balanced", "y", "one class")],
+)
+def test_weights_that_leave_nothing_to_fit_are_explained(client, class_weight, weight, message):
+    with pytest.raises(errors.ScriptError, match=message):
+        LogisticRegression(class_weight=class_weight, client=client).fit("loans", "y", ["x"], sample_weight=weight)
+
+
+def test_an_ordinary_fit_takes_a_round_trip_for_each_iteration_and_a_few_more(client):
+    for text, more in (([], 6), (TEXT, 9)):
+        model = LogisticRegression(client=client).fit("loans", "y", ["x", "z", *text])
+        assert model.result_.stats["round_trips"] <= model.n_iter_[0] + more
+
+
+def test_a_fit_without_a_hessian_shows_no_tests(client):
+    summary = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *TEXT]).summary()
+    assert summary.coefficient.notna().all() and summary.drop(columns="coefficient").isna().all(axis=None)
+
+
+def _optimum(design, label, logistic, ridge, lasso=0):
+    """By Newton's method on the pooled rows, which must have no dependence. The penalties are a matrix and a fixed slope."""
+    w = np.zeros(design.shape[1])
+    for _ in range(15):
+        mean = expit(design @ w) if logistic else design @ w
+        curvature = mean * (1 - mean) if logistic else np.ones(ROWS)
+        hessian = design.T @ (design * curvature[:, None]) + ridge
+        w += np.linalg.solve(hessian, design.T @ (label - mean) - ridge @ w - lasso)
+    return w, hessian
+
+
+@pytest.mark.parametrize("text", [[], TEXT], ids=["with a Hessian", "without"])
+@pytest.mark.parametrize("total", ["gross", "whole"], ids=["exact", "rounded"])
+@pytest.mark.parametrize("kind", [LogisticRegression, Ridge])
+def test_a_penalized_model_takes_a_total_beside_its_parts(client, kind, total, text):
+    """The reference has the total less its parts for a column, which is exact in cents."""
+    model = kind(client=client).fit("loans", "y", [total, "net", "interest", "z", *text])
+    design = design_of(model)
+    basis = np.eye(design.shape[1])
+    basis[1:3, 0] = -1
+    design[:, 0] = (design @ basis[:, 0]).round(2)
+    w, hessian = _optimum(design, LOANS.y, kind is LogisticRegression, basis[:-1].T @ basis[:-1])
+    assert_is_within_its_claim(model, basis @ w)
+    assert_allclose(model.summary().coefficient, basis @ w, rtol=1e-7)
+    if kind is LogisticRegression and not text:
+        assert_allclose(model.summary().std_error ** 2, np.diag(basis @ np.linalg.inv(hessian) @ basis.T), rtol=1e-8)
+
+
+HIDDEN = ['(home == "rent") * 1e6', '(job == "temp") * 1e6', '(home == "rent") * 1.002e6 + (job == "temp") * 1e6']
+"""The sites withhold the cell that shows this dependence, and at this scale a penalty is next to nothing."""
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [["gross", "net", "interest"], ["gross", "net", "interest", *TEXT], [*HIDDEN, "x"]],
+    ids=["with a Hessian", "without", "hidden"],
+)
+def test_a_lasso_takes_a_total_beside_its_parts(client, columns):
+    model = LogisticRegression(penalty="l1", client=client).fit("loans", "y", columns)
+    design, estimates = design_of(model), model.summary().coefficient.to_numpy()
+    free, lasso = estimates != 0, np.append(np.sign(estimates[:-1]), 0)
+    wanted = np.zeros(len(free))
+    wanted[free], _ = _optimum(design[:, free], LOANS.y, True, np.zeros((free.sum(),) * 2), lasso[free])
+    assert_is_within_its_claim(model, wanted)
+    assert (abs(design.T @ (LOANS.y - expit(design @ wanted)))[~free] < 1).all() and not free[:3].all()
+
+
+def test_a_hidden_dependence_is_not_settled_by_where_the_descent_began(client):
     with pytest.raises(errors.NumericallyUnstable, match="do not determine the coefficients"):
-        model.fit("loans", label, ["net", "net * 1.001"])
-    first, second = np.ravel(model.fit("loans", label, ["x", "x * 1.001"]).coef_)
-    assert second / first == pytest.approx(1.001, rel=1e-9)
-
-
-def test_approximate_errors_along_a_dependence_are_those_of_the_single_column():
-    """Two copies under the penalty 1 are each half of one column under the penalty 1/2."""
-    design, penalty = LOANS[["net", "net"]].assign(one=1).to_numpy(), np.array([1.0, 1, 0])
-    found = approximate_errors(design.T @ design + np.diag(penalty), np.zeros((3, 3)), [1, 1, 1], penalty[:, None])
-    scatter = LOANS.net.var() * (ROWS - 1)
-    assert_allclose(found[:2], np.sqrt(scatter) / (scatter + 0.5) / 2, rtol=1e-3)
+        LogisticRegression(client=client).fit("loans", "y", ["x", *HIDDEN])
 
 
 def _probit_slope(s, y):
@@ -68,13 +185,16 @@ def _cloglog_slope(s, y):
 
 
 @pytest.mark.parametrize(
-    "link, slope, column, beyond",
-    [("probit", _probit_slope, "odd", 15), ("cloglog", _cloglog_slope, "odd / (1 + abs(odd) / 12)", 6)],
-    ids=["probit", "cloglog"],
+    "link, slope, column, options, beyond",
+    [
+        ("probit", _probit_slope, "odd", {"sample_weight": "share"}, 15),
+        ("probit", _probit_slope, "x", {"offset": "far"}, 15),
+        ("cloglog", _cloglog_slope, "odd / (1 + abs(odd) / 12)", {"sample_weight": "share"}, 6),
+    ],
+    ids=["probit", "probit with an offset", "cloglog"],
 )
-def test_a_row_far_on_the_wrong_side_pulls_with_its_whole_score(client, link, slope, column, beyond):
-    model = GLM("binomial", link, client=client).fit("loans", "late", [column], sample_weight="share")
-    design = model.preprocess(LOANS).assign(one=1).to_numpy()
-    scores = design @ np.append(model.coef_, model.intercept_)
+def test_a_row_far_on_the_wrong_side_pulls_with_its_whole_score(client, link, slope, column, options, beyond):
+    model = GLM("binomial", link, client=client).fit("loans", "late", [column], **options)
+    scores, weight = model.decision_function(LOANS), LOANS.get(options.get("sample_weight"), 1)
     assert scores.max() > beyond
-    assert_allclose(design.T @ (LOANS.share * slope(scores, LOANS.late)) / ROWS, 0, atol=1e-10)
+    assert_allclose(design_of(model).T @ (weight * slope(scores, LOANS.late)) / ROWS, 0, atol=1e-12)
