@@ -27,6 +27,7 @@ def _loans() -> pd.DataFrame:
     columns["odd"] = np.where(far, 30 + z, x)
     columns["late"] = np.where(far, 0, columns["y"])
     columns["share"] = np.where(far, 1e-4, 1)
+    columns["even"] = row % 2
     columns["far"] = 20.0 * far
     columns["home"] = np.where(row % 10 == 0, "rent", "own")
     columns["job"] = np.where((row % 10 == 1) | np.isin(row, [0, 10, 20]), "temp", "fixed")
@@ -116,6 +117,11 @@ def test_an_ordinary_fit_takes_a_round_trip_for_each_iteration_and_a_few_more(cl
     for text, more in (([], 6), (TEXT, 9)):
         model = LogisticRegression(client=client).fit("loans", "y", ["x", "z", *text])
         assert model.result_.stats["round_trips"] <= model.n_iter_[0] + more
+
+
+def test_an_optimum_of_zero_is_exact(client):
+    model = LogisticRegression(penalty="l1", C=1e-6, client=client).fit("loans", "even", ["x"])
+    assert not model.summary().coefficient.any()
 
 
 def test_a_fit_without_a_hessian_shows_no_tests(client):
