@@ -27,7 +27,8 @@ take_build_lock() {
 remove_unused_builds() {
   local running old
   running=$(ps -A -ww -o args= 2>/dev/null) || return 0
-  for old in "$builds"/*/; do
+  # Only builds, which are named by their fingerprint: the fuzzers keep their findings beside them.
+  for old in "$builds"/[0-9]*-[0-9]*/; do
     [[ $running == *"$old"* ]] || rm -rf "$old"
   done
 }

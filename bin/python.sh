@@ -18,10 +18,13 @@ can_install_packages() {
   command -v apt-get >/dev/null && ((EUID == 0))
 }
 
-install_packages() {
+# Tasks install side by side, and apt-get does not wait for another's update.
+install_packages() (
+  exec 9</etc/apt
+  flock 9
   apt-get -q -o DPkg::Lock::Timeout=300 update
   DEBIAN_FRONTEND=noninteractive apt-get -q -y -o DPkg::Lock::Timeout=300 install --no-install-recommends "$@"
-}
+)
 
 install_python_modules() {
   if can_install_packages; then
