@@ -33,15 +33,15 @@ remove_unused_builds() {
   done
 }
 
-# Builds a module, and leaves what it needs at run time in its target/lib.
+# Builds the modules that the options name, and leaves what each needs at run time in its target/lib.
 run_maven() {
   if ! command -v mvn >/dev/null; then
     echo "larkspur: the sources need a build, but Maven (mvn) is not on the PATH." >&2
     exit 1
   fi
   echo "larkspur: building (the first time takes a few minutes) ..." >&2
-  if ! (cd "$root" && mvn -B -q -T 1C -Dmaven.test.skip -Dmaven.jar.forceCreation package dependency:copy-dependencies \
-    -pl "$1" -am -DincludeScope=runtime '-DoutputDirectory=${project.build.directory}/lib' \
+  if ! (cd "$root" && mvn -B -q -T 1C -Dmaven.jar.forceCreation package dependency:copy-dependencies \
+    "$@" -DincludeScope=runtime '-DoutputDirectory=${project.build.directory}/lib' \
     ) >"$builds/maven.log" 2>&1 </dev/null; then
     tail -n 40 "$builds/maven.log" >&2
     echo "larkspur: the build failed. Maven's whole output is in $builds/maven.log." >&2
@@ -49,11 +49,10 @@ run_maven() {
   fi
 }
 
-build_commands() {
+collect_commands() {
   local staging=$builds/staging
   remove_unused_builds
   rm -rf "$staging"
-  run_maven cli
   # One folder serves every role: each jar's manifest names the jars that it may see.
   mkdir "$staging"
   for jars in "$root"/{site,coordinator,cli}/target/lib; do
@@ -63,10 +62,19 @@ build_commands() {
   mv "$staging" "$1"
 }
 
+build_commands() {
+  run_maven -Dmaven.test.skip -pl cli -am
+  collect_commands "$1"
+}
+
 # Sets lib to the folder of jars that matches the sources.
-build_if_stale() {
+locate_build() {
   builds=$root/.build
   lib=$builds/$(source_fingerprint)
+}
+
+build_if_stale() {
+  locate_build
   [[ -d $lib ]] || (
     mkdir -p "$builds"
     take_build_lock
@@ -75,15 +83,20 @@ build_if_stale() {
 }
 
 # Spark has libraries of its own, and finds them in a folder named jars.
-build_spark() {
+collect_spark() {
   local staging=$builds/staging
-  rm -rf "$staging" "$root/site-spark/target/lib"
-  run_maven site-spark
+  rm -rf "$staging"
   mkdir -p "$staging/jars"
   mv -f "$root"/site-spark/target/lib/*.jar "$staging/jars"
   cp "$root"/site-spark/target/larkspur-site-spark-*.jar "$staging/jars"
   touch "$staging/RELEASE"
   mv "$staging" "$1"
+}
+
+build_spark() {
+  rm -rf "$root/site-spark/target/lib"
+  run_maven -Dmaven.test.skip -pl site-spark -am
+  collect_spark "$1"
 }
 
 # Adds Spark to lib. Only a site with workers waits for that.
@@ -93,3 +106,16 @@ build_spark_if_missing() {
     [[ -d $lib/spark ]] || build_spark "$lib/spark"
   )
 }
+
+# One run of Maven gives the command, Spark, and each module's compiled tests with their class path.
+build_with_tests() (
+  locate_build
+  mkdir -p "$builds"
+  take_build_lock
+  rm -rf "$root"/*/target/lib
+  run_maven -Ptest-classpath -DskipTests
+  [[ -d $lib ]] || collect_commands "$lib"
+  [[ -d $lib/spark ]] || collect_spark "$lib/spark"
+  # What was not collected takes much room, and would go stale.
+  rm -rf "$root"/*/target/lib
+)

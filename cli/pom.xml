@@ -67,7 +67,6 @@
               <excludedGroups>seeded</excludedGroups>
             </configuration>
           </execution>
-          <!-- A seed replays only without C2, which changes the last bits of the vector kernels' results. -->
           <execution>
             <id>seeded</id>
             <goals>
@@ -75,7 +74,7 @@
             </goals>
             <configuration>
               <groups>seeded</groups>
-              <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -XX:TieredStopAtLevel=1 -Xmx1g</argLine>
+              <argLine>${test.jvm.common} ${test.jvm.seeded}</argLine>
             </configuration>
           </execution>
         </executions>

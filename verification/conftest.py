@@ -1,4 +1,7 @@
+import json
 import os
+import sys
+from pathlib import Path
 
 from .tests.groups import group_of
 
@@ -18,9 +21,18 @@ def pytest_addoption(parser):
     parser.addoption("--differential", type=int, default=600, help="scripts of the differential fuzzer")
     parser.addoption("--seed", type=int, default=1, help="of the data, the sweep and the scripts")
     parser.addoption("--group", help="run only one of the parts of a suite that bin/test runs side by side")
+    parser.addoption("--list-to", type=Path, help="a file for each test's group, from which bin/test makes its tasks")
 
 
 def pytest_collection_modifyitems(config, items):
+    for test in items:
+        test.user_properties.append(("id", test.nodeid))
     if group := config.getoption("--group"):
         config.hook.pytest_deselected(items=[test for test in items if group_of(test) != group])
         items[:] = [test for test in items if group_of(test) == group]
+
+
+def pytest_collection_finish(session):
+    if file := session.config.getoption("--list-to"):
+        groups = {test.nodeid: group_of(test) for test in session.items}
+        file.write_text(json.dumps({"python": sys.executable, "groups": groups}))

@@ -1,5 +1,6 @@
 """The sites' source files, in every edition that a trial may publish, and the same files read into NumPy."""
 
+import fcntl
 import json
 import shutil
 from dataclasses import dataclass
@@ -31,9 +32,13 @@ class Book:
     def prepare(folder: Path, size: Size, seed: int) -> "Book":
         """Keeps what an earlier run left in the folder."""
         book = Book(folder.resolve() / f"{size.rows}-rows-{len(size.sites)}-sites-seed-{seed}", size)
-        if not book.shapes.exists():
-            shutil.rmtree(book.folder, ignore_errors=True)
-            book._write(seed)
+        folder.mkdir(parents=True, exist_ok=True)
+        # Checkers that run side by side share it.
+        with open(folder / "lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not book.shapes.exists():
+                shutil.rmtree(book.folder, ignore_errors=True)
+                book._write(seed)
         return book
 
     @property

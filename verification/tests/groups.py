@@ -1,43 +1,60 @@
-"""The parts of a suite that bin/test runs side by side. `python3 -m verification.tests.groups SUITE` names them."""
+"""How bin/test cuts a suite into tasks, and what each needs of the machine."""
 
-import sys
+from ..runner.task import Needs
 
 # A test belongs to the first group that names it, its file or one of its fixtures. Tests that share a cluster should
-# share a group, so that it is started once.
+# share a group, so that it is started once. Any other test is in a group that is named after its file.
 GROUPS = {
     "core": {
-        "processes": {"test_cluster.py", "test_deployment.py", "test_log_archive.py"},
+        "long-loops": {"test_long_loops.py"},
         "consortium": {"consortium"},
+        "systemds": {"test_systemds.py", "test_builtins.py"},
         "small": {"small"},
     },
     "accuracy": {
         "sweep": {"run_sweep"},
         "scripts": {"run_scripts"},
-        "differential": {"test_no_script_gets_a_wrong_answer_and_few_are_refused"},
-        "oracle": {"test_systemds_agrees_with_the_oracle", "test_what_was_once_wrong_no_longer_is"},
-        "joins": {
-            "test_no_script_on_a_partners_columns_gets_a_wrong_answer",
-            "test_no_loop_with_hidden_feedback_gets_a_wrong_answer",  # here only to even out the groups' times
-        },
-        "loops": {"test_differential.py"},
+        "edges": {"run_edges"},
+        "fuzzed-scripts": {"test_no_script_gets_a_wrong_answer_and_few_are_refused"},
+        "oracle": {"test_systemds_agrees_with_the_oracle"},
+        "joins": {"test_no_script_on_a_partners_columns_gets_a_wrong_answer"},
+        "loops": {"test_no_loop_gets_a_wrong_answer"},
+        "predicted-loops": {"test_no_loop_that_asks_to_be_predicted_gets_a_wrong_answer"},
+        "feedback": {"test_no_loop_with_hidden_feedback_gets_a_wrong_answer"},
     },
     "tools": {
         "credit": {"credit_cluster"},
-        "tutorial": {"test_tutorial.py"},
-        "partners": {"test_partner_models.py"},
+    },
+    "privacy": {
+        # The search for leaks must see all that any test has made this cluster send.
+        "tapped": {"outcomes", "tap"},
+        "open": {"open_cluster"},
     },
     "joined": {
         "broken-link": {"test_a_broken_link_fails_its_products_on_time_and_holds_up_no_others"},
         "short-outage": {"test_a_short_outage_late_in_a_build_costs_only_time"},
     },
+    "workers": {
+        "spark": {"spark"},
+    },
 }
-REST = "rest"
+
+# By task, or else by suite. After a run, target/tests/tasks.tsv has what each task used beside what it asked for.
+NEEDS = {
+    "core/consortium": Needs(4, 10),
+    "core/long-loops": Needs(4, 10),
+    "joined": Needs(3, 5, pinned=True),
+    "workers": Needs(4, 8, pinned=True),
+}
+USUAL_NEEDS = Needs(2, 4)
 
 
 def group_of(test) -> str:
-    uses = {test.name, test.path.name, *test.fixturenames}
-    return next((group for group, names in GROUPS.get(test.path.parent.name, {}).items() if names & uses), REST)
+    suite, *folders, file = test.nodeid.partition("::")[0].removeprefix("tests/").split("/")
+    uses = {test.name, file, *test.fixturenames}
+    by_file = "-".join([*folders, file.removeprefix("test_").removesuffix(".py")]).replace("_", "-")
+    return next((group for group, names in GROUPS.get(suite, {}).items() if names & uses), by_file)
 
 
-if __name__ == "__main__":
-    print(*GROUPS.get(sys.argv[1], {}), REST)
+def needs_of(suite: str, group: str) -> Needs:
+    return NEEDS.get(f"{suite}/{group}") or NEEDS.get(suite, USUAL_NEEDS)
