@@ -16,7 +16,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from ..harness.command import ROOT
 from . import books
-from .campaign import FAMILIES, FINDINGS, Engine, Tally, script_of, trials
+from .campaign import FAMILIES, FINDINGS, FINDINGS_FOLDER, Engine, Tally, script_of, trials
 from .verdict import Kind
 
 
@@ -33,7 +33,7 @@ def parsed_arguments() -> argparse.Namespace:
     # Gains a shorter script for each finding. Off because each one takes many more jobs. Turn it on once a seed has
     # failed. The gain was not measured, and no journal entry covers it.
     parser.add_argument("--shrink", type=int, default=0, metavar="N", help="findings of each kind on each cluster")
-    parser.add_argument("--findings", type=Path, default=ROOT / ".build" / "differential", help="a folder")
+    parser.add_argument("--findings", type=Path, default=FINDINGS_FOLDER, help="a folder")
     # Gains the text of a seed's script. Off because nothing is then checked. Turn it on to study a finding. The gain
     # was not measured, and no journal entry covers it.
     parser.add_argument("--print", action="store_true", help="print the scripts, and run nothing")
@@ -51,23 +51,20 @@ def replay(engine: Engine, files: list[Path], shrinks: bool) -> Tally:
     return tally
 
 
-def search(engine: Engine, family: str, seeds: range, shrinks: int, folder: Path) -> Tally:
-    tally, forced = Tally(), "".join(f" --force {choice}={value}" for choice, value in engine.force.items())
-    folder.mkdir(parents=True, exist_ok=True)
+def search(engine: Engine, family: str, seeds: range, shrinks: int) -> Tally:
+    tally = Tally()
     for trial in trials(engine, family, seeds, shrinks):
-        tally.add(verdict := trial.verdict)
-        if verdict.kind in FINDINGS:
-            file = folder / f"{verdict.kind.name.lower()}-{trial.name}.dml"
-            command = f"python3 -m verification.differential replay {file}{forced}"
-            file.write_text(f"# {verdict.detail}\n# {command}\n{trial.script}")
-            print(f"{file}: {verdict.detail}", flush=True)
+        tally.add(trial.verdict)
+        if trial.file:
+            print(f"{trial.file}: {trial.verdict.detail}", flush=True)
     return tally
 
 
 def main() -> int:
     arguments = parsed_arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is taken down
-    engine = Engine(arguments.checkout.resolve(), dict(each.split("=") for each in arguments.force), arguments.at_once)
+    force = dict(each.split("=") for each in arguments.force)
+    engine = Engine(arguments.checkout.resolve(), force, arguments.at_once, arguments.findings)
     shard, shards = map(int, arguments.shard.split("/"))
     seeds = range(*(arguments.first + arguments.count * part // shards for part in (shard, shard + 1)))
     if arguments.print:
@@ -76,7 +73,7 @@ def main() -> int:
     if arguments.what == "replay":
         tally = replay(engine, arguments.files, arguments.shrink > 0)
     else:
-        tally = search(engine, arguments.what, seeds, arguments.shrink, arguments.findings)
+        tally = search(engine, arguments.what, seeds, arguments.shrink)
     print(tally)
     return int(tally.kinds[Kind.WRONG] + tally.kinds[Kind.BROKEN] > 0)
 

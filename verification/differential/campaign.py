@@ -1,6 +1,8 @@
 """Runs many random scripts on clusters of their own, and keeps what went wrong."""
 
+import hashlib
 import multiprocessing
+import os
 import re
 import signal
 import subprocess
@@ -34,6 +36,8 @@ FAMILIES = {
 }
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
+# bin/test gives each task a folder of its own.
+FINDINGS_FOLDER = Path(os.environ.get("LARKSPUR_FINDINGS") or ROOT / ".build" / "differential")
 JOB_SECONDS = 300
 # On small data the planner would seldom take these by itself. A script names its own in a comment.
 PLANS = ("gram=centre", "gram=centre", "gram=sites", "gram=scan", "rows=fuse", "rows=keep", "rows=recompute")
@@ -47,6 +51,7 @@ class Engine:
     checkout: Path = ROOT
     force: dict[str, str] = field(default_factory=dict)
     at_once: int = 8
+    findings: Path = FINDINGS_FOLDER
 
     @contextmanager
     def serving(self, datasets: set[str]) -> Iterator["Session"]:
@@ -59,7 +64,7 @@ class Engine:
                 up += ["--allow-masked-joins"] * any(name.startswith(books.AT_PARTNER) for name in datasets)
                 if (done := subprocess.run(up, stdin=subprocess.DEVNULL, capture_output=True, text=True)).returncode:
                     raise CommandFailed(done.stdout + done.stderr)
-                yield Session(run, self.force)
+                yield Session(run, self.force, self.findings)
             finally:
                 subprocess.run([*command, "down", "--dir", run], stdin=subprocess.DEVNULL, capture_output=True)
 
@@ -73,6 +78,7 @@ class Session:
 
     folder: Path
     force: dict[str, str]
+    findings: Path
 
     def verdict(self, script: str, reference: Reference | None = None) -> Verdict:
         if self.folder not in _connections:
@@ -80,6 +86,18 @@ class Session:
         force = dict(re.findall(r"^# force (\w+)=(\w+)", script, re.MULTILINE)) | self.force
         outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, force=force)
         return judge(reference or Reference(script), outcome)
+
+    def trial(self, name: str, script: str, verdict: Verdict) -> "Trial":
+        """A finding goes to disk at once, and takes the place of no other: it may never come again."""
+        if verdict.kind not in FINDINGS:
+            return Trial(name, script, verdict)
+        forced = "".join(f" --force {choice}={value}" for choice, value in self.force.items())
+        detail = "".join(f"# {line}\n" for line in verdict.detail.splitlines())
+        digest = hashlib.sha256(f"{detail}{forced}{script}".encode()).hexdigest()[:8]
+        file = self.findings / f"{verdict.kind.name.lower()}-{name}-{digest}.dml"
+        self.findings.mkdir(parents=True, exist_ok=True)
+        file.write_text(f"{detail}# python3 -m verification.differential replay {file}{forced}\n{script}")
+        return Trial(name, script, verdict, file)
 
     def shrunk(self, script: str, verdict: Verdict) -> str:
         plan = "".join(re.findall(r"^# force .*\n", script, re.MULTILINE))
@@ -100,6 +118,7 @@ class Trial:
     name: str
     script: str
     verdict: Verdict
+    file: Path | None = None  # of a finding
 
 
 def script_of(family: str, seed: int) -> str:
@@ -134,7 +153,7 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
 def _try(task: tuple[Session, str, int]) -> Trial:
     session, family, seed = task
     script = script_of(family, seed)
-    return Trial(f"{family}-{seed}", script, session.verdict(script))
+    return session.trial(f"{family}-{seed}", script, session.verdict(script))
 
 
 def _shrink(task: tuple[Session, Trial]) -> Trial:
@@ -144,9 +163,7 @@ def _shrink(task: tuple[Session, Trial]) -> Trial:
     # A plan can depend on what other jobs have asked. The first verdict stands, whether or not it comes again.
     if verdict.kind != trial.verdict.kind:
         return trial
-    return Trial(
-        trial.name, shorter, Verdict(verdict.kind, trial.verdict.stable, verdict.detail)
-    )
+    return session.trial(f"{trial.name}-shrunk", shorter, Verdict(verdict.kind, trial.verdict.stable, verdict.detail))
 
 
 class Tally:

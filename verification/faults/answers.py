@@ -65,7 +65,7 @@ class _Rows:
         def pooled(dataset: str, columns) -> np.ndarray:
             parts = book.parts(dataset, editions)
             matrix, first = np.empty((sum(map(np.count_nonzero, masks)), *parts[-1][0, columns].shape)), 0
-            for part, mask in zip(parts, masks):
+            for part, mask in zip(parts, masks, strict=True):
                 matrix[first : (first := first + np.count_nonzero(mask))] = part[mask, columns]
             return matrix
 

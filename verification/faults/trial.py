@@ -66,7 +66,7 @@ class Trial:
         """Returns the coordinators' last anchors."""
         with Watch(cluster, record) as watch:
             hosts = (urlsplit(address).netloc for address in cluster.description["api"])
-            record.apis = dict(zip(watch.coordinators, hosts))
+            record.apis = dict(zip(watch.coordinators, hosts, strict=True))
             watch.read_gauges()
             watch.inspect_sites()
             analysts = Analysts(cluster, record, self.seed)

@@ -1,11 +1,9 @@
 """The modules' tests: one JVM for each package, and one for each class that is long or needs a JVM of another kind."""
 
-import os
 import re
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import cache
-from pathlib import Path
 from xml.etree import ElementTree
 
 from .junit import results_in
@@ -64,16 +62,17 @@ def tasks() -> list[Task]:
 def _task(name: str, classes: list[TestClass]) -> Task:
     module, reports = ROOT / classes[0].module, folder_of(name)
     flags = [*_flags("common"), *_flags("seeded" if classes[0].seeded else "plain")]
-    java = [str(Path(os.environ["JAVA_HOME"], "bin", "java")), "-ea", *flags]
     launcher = ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors"]
     launcher += ["--details=tree", "--details-theme=ascii", "--include-classname=.*", f"--reports-dir={reports}"]
     launcher += [f"--select-class={each.name}" for each in classes]
     # The build writes the class path, after this task is made.
-    script = 'CLASSPATH=$PWD/target/test-classes:$PWD/target/classes:$(cat target/test-classpath) exec "$@"'
+    script = """
+        path=$PWD/target/test-classes:$PWD/target/classes:$(cat target/test-classpath)
+        exec "$JAVA_HOME/bin/java" -ea -cp "$path" "$@" """
     return Task(
         name,
         next(needs for within, needs in NEEDS.items() if name.startswith(within)),
-        ["sh", "-c", script, "sh", *java, *launcher],
+        ["sh", "-c", script, "sh", *flags, *launcher],
         cwd=module,
         after=["build"],
         tests=[each.name for each in classes],

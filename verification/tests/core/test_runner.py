@@ -1,0 +1,128 @@
+"""The queue behind bin/test, on tasks that stand in for tests."""
+
+import json
+import os
+import subprocess
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from ...differential.campaign import Session
+from ...differential.verdict import Kind, Verdict
+from ...runner import java, report, task
+from ...runner.machine import Machine, allowed_cores
+from ...runner.schedule import Queue
+from ...runner.task import ROOT, Needs, Result, Task
+
+on_linux = pytest.mark.skipif(sys.platform != "linux", reason="only Linux pins and adopts processes")
+
+
+@pytest.fixture(autouse=True)
+def output(tmp_path, monkeypatch):
+    monkeypatch.setattr(task, "OUTPUT", tmp_path)
+    for name, path in {"ROOT": "", "OUTPUT": "", "TASKS": "tasks.tsv", "TESTS": "tests.tsv"}.items():
+        monkeypatch.setattr(report, name, tmp_path / path)
+
+
+def shell(name, script="true", cores=1, gib=1, pinned=False, **more):
+    return Task(name, Needs(cores, gib, pinned), ["sh", "-c", script], **({"tests": [name]} | more))
+
+
+def run(tasks, durations=None, gib=1):
+    """The memory is that of one task, so they run in turn."""
+    return {each.task.name: each for each in Queue(Machine(allowed_cores(), gib), tasks, durations or {}).run()}
+
+
+def printed(endings, capsys):
+    lines = report.Report()
+    for ending in endings.values():
+        lines.add(ending, [], 0)
+    return lines.close(), capsys.readouterr().out
+
+
+def test_a_pinned_task_shares_its_cores_with_no_other():
+    machine = Machine(set(range(10, 22)), gib=100)
+    first, second, third = (shell(name, cores=4, pinned=True) for name in "abc")
+    busy = shell("busy")
+    for each in (busy, first, second):
+        assert machine.has_room_for(each)
+        machine.admit(each)
+
+    assert sorted(core for each in (busy, first, second) for core in machine.cores_of(each)) == list(range(10, 22))
+    assert not machine.has_room_for(third) and not machine.has_room_for(shell("d", pinned=True))
+    machine.release(first)
+    assert len(machine.cores_of(busy)) == 8 and machine.has_room_for(third)
+
+
+def test_a_small_machine_runs_a_large_task_alone():
+    machine, large = Machine({0, 1}, gib=4), shell("large", cores=8, gib=16, pinned=True)
+    assert machine.has_room_for(large)
+    machine.admit(large)
+    assert machine.cores_of(large) == {0, 1} and not machine.has_room_for(shell("small"))
+
+
+def test_preparation_goes_first_and_then_the_longest_and_new_tasks_are_taken_for_long():
+    listing = shell("list", tests=[], successors=lambda: [shell("long")])
+    tasks = [shell("short"), shell("new"), listing]
+    assert list(run(tasks, {"short": 5, "long": 900})) == ["list", "long", "new", "short"]
+
+
+def test_a_test_that_gives_no_result_fails_though_its_task_exits_well(capsys):
+    lossy = shell("lossy", tests=["p.ATest", "p.BTest"], results=lambda: [Result("p.ATest#works()", "passed")])
+    passed, text = printed(run([lossy]), capsys)
+    assert not passed and "    p.BTest\n" in text and text.endswith("\n1 passed, 1 failed\n")
+
+
+def test_a_task_that_fails_after_its_tests_have_passed_fails_the_run(capsys):
+    crash = shell("crash", "echo the reason; exit 3", results=lambda: [Result("crash", "passed")])
+    passed, text = printed(run([crash]), capsys)
+    assert not passed and "the reason" in text and text.endswith("\n1 passed, 1 failed\n")
+
+
+def test_what_a_failed_build_holds_up_counts_as_failed_and_the_rest_runs(capsys):
+    tasks = [shell("build", "false", tests=[]), shell("built", after=["build"]), shell("lint")]
+    passed, text = printed(run(tasks), capsys)
+    assert not passed and text.endswith("\n1 passed, 2 failed\n")
+
+
+@on_linux
+def test_a_detached_process_counts_as_the_tasks_and_does_not_outlive_it(tmp_path):
+    node = "import os, time\nwhile time.process_time() < 0.5: pass\nprint(os.getpid(), flush=True)\ntime.sleep(600)"
+    script = f"(setsid {sys.executable} -c '{node}' >pid &); until [ -s pid ]; do sleep 0.1; done"
+    ending = run([shell("cluster", script, cwd=tmp_path)])["cluster"]
+    assert ending.usage.cpu_seconds >= 0.5
+    with pytest.raises(ProcessLookupError):
+        os.kill(int((tmp_path / "pid").read_text()), 0)
+
+
+def test_every_finding_is_kept_and_ci_prints_it(capsys, monkeypatch):
+    monkeypatch.setenv("CI", "true")
+    endings = run([shell("fuzz")])
+    session = Session(Path(), {}, endings["fuzz"].task.findings)
+    needless = Verdict(Kind.NEEDLESS, True, "refused\nin line 1")
+    for each in (session, replace(session, force={"loops": "predict"})):
+        each.trial("loops-7", "x = 1", needless)
+    assert session.trial("loops-8", "x = 2", Verdict(Kind.RIGHT, True, "")).file is None
+
+    passed, text = printed(endings, capsys)
+    assert passed and text.count("# in line 1\n") == text.count("\nx = 1\n") == 2
+
+
+def test_each_java_test_class_is_in_one_task():
+    on_disk = sorted(file.stem for file in ROOT.glob("*/src/test/java/**/*Test.java"))
+    queued = [test.rpartition(".")[2] for each in java.tasks() for test in each.tests]
+    assert on_disk and sorted(name for name in queued if name.endswith("Test")) == on_disk
+
+
+def test_the_groups_of_a_suite_hold_each_of_its_tests_once(tmp_path):
+    def collected(*options):
+        command = [sys.executable, "-m", "pytest", "verification/tests/joined", "--collect-only", "-q", *options]
+        lines = subprocess.check_output(command, cwd=ROOT, text=True).splitlines()
+        return [line for line in lines if "::" in line]
+
+    whole = collected(f"--list-to={tmp_path / 'tests.json'}")
+    groups = set(json.loads((tmp_path / "tests.json").read_text())["groups"].values())
+    assert len(groups) > 1
+    assert sorted(test for group in groups for test in collected(f"--group={group}")) == sorted(whole)
