@@ -21,7 +21,7 @@ The others:
 Options:
   --tests             print each task with its tests (for Java, its classes), and run none
   --memory GIB        use no more than this; default: nine tenths of what is free
-  --record-durations  copy the last run's times to verification/runner/durations.tsv, which orders the queue
+  --record-durations  copy the last run's times, cores and memory to verification/runner/durations.tsv
 Any other goes to pytest, or for `faults` to the promise checker.
 
 It uses the cores that it is allowed, so `taskset -c 0-7 bin/test` keeps to eight. The output is in target/tests.
@@ -34,7 +34,8 @@ import sys
 from contextlib import closing
 from itertools import takewhile
 
-from . import report, suites
+from . import durations, report, suites
+from .durations import Durations
 from .machine import Machine, allowed_cores, free_gib
 from .schedule import Queue
 from .task import Task, is_within
@@ -51,7 +52,7 @@ def main(args: list[str]) -> int:
     if own.record_durations:
         if not report.TASKS.exists():
             sys.exit("There is no run to take the times from.")
-        print(f"Recorded the times of {report.record_durations()} tasks.")
+        print(f"Recorded the times of {durations.record(report.TASKS)} tasks.")
         return 0
 
     wanted = [each for name in names or suites.DEFAULT for each in (suites.names() if name == "all" else [name])]
@@ -64,9 +65,9 @@ def main(args: list[str]) -> int:
     sizes = [f"{size}={value}" for size in SIZES if (value := getattr(own, size[2:]))]
     tasks = suites.first_tasks(wanted, len(machine.cores), sizes, options)
     if own.tests:
-        return _print_tests(Queue(machine, [task for task in tasks if task.name != "build"], {}))
+        return _print_tests(Queue(machine, [task for task in tasks if task.name != "build"], Durations()))
     print(f"Running {' '.join(wanted)} on {len(machine.cores)} cores and {machine.gib:.0f} GiB.")
-    return _run(Queue(machine, tasks, report.recorded_durations()), wanted)
+    return _run(Queue(machine, tasks, Durations.recorded()), wanted)
 
 
 def _parser() -> argparse.ArgumentParser:

@@ -1,17 +1,14 @@
 """What a run prints, and the tables that it leaves under `target/tests`."""
 
-import csv
 import os
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from pathlib import Path
 
+from . import tables
 from .task import OUTPUT, ROOT, Ending
 
 TASKS = OUTPUT / "tasks.tsv"
 TESTS = OUTPUT / "tests.tsv"
-DURATIONS = Path(__file__).with_name("durations.tsv")
 
 LOG_LINES = 300
 NAMED_FAILURES = 10
@@ -57,28 +54,16 @@ class Report:
     def _write_tables(self) -> None:
         """Anew after each task, so that a run that is cut short leaves them too."""
         endings = sorted(self.endings, key=lambda ending: ending.task.name)
-        _write(
+        tables.write(
             TASKS,
             ["task", "state", "start", "seconds", "cpu_seconds", "cores", "cores_asked", "gib", "gib_asked", "pinned"],
             map(_task_row, endings),
         )
-        _write(
+        tables.write(
             TESTS,
             ["task", "test", "state", "seconds"],
             ([each.task.name, one.test, one.state, f"{one.seconds:.2f}"] for each in endings for one in each.results),
         )
-
-
-def recorded_durations() -> dict[str, float]:
-    return {row["task"]: float(row["seconds"]) for row in _read(DURATIONS)}
-
-
-def record_durations() -> int:
-    """Takes the time of each task that passed in the last run, and returns how many those were."""
-    latest = {row["task"]: float(row["seconds"]) for row in _read(TASKS) if row["state"] == "passed"}
-    durations = recorded_durations() | latest
-    _write(DURATIONS, ["task", "seconds"], ([task, f"{durations[task]:.0f}"] for task in sorted(durations)))
-    return len(latest)
 
 
 def _print_evidence(ending: Ending) -> None:
@@ -102,14 +87,3 @@ def _task_row(ending: Ending) -> list[str]:
     figures = usage.start, usage.seconds, usage.cpu_seconds, cores, needs.cores, usage.gib, needs.gib
     state = "failed" if ending.problem else "passed"
     return [ending.task.name, state, *(f"{each:.1f}" for each in figures), "yes" if needs.pinned else "no"]
-
-
-def _read(file: Path) -> list[dict[str, str]]:
-    with file.open(newline="") as table:
-        return list(csv.DictReader(table, delimiter="\t"))
-
-
-def _write(file: Path, header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
-    file.parent.mkdir(parents=True, exist_ok=True)
-    with file.open("w", newline="") as table:
-        csv.writer(table, delimiter="\t", lineterminator="\n").writerows([header, *rows])

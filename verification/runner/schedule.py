@@ -9,14 +9,13 @@ import time
 from collections.abc import Generator
 from contextlib import suppress
 
+from .durations import Durations
 from .machine import GIB, Machine
 from .processes import ProcessTree, confine, private_bytes
 from .task import ROOT, Ending, Task, Usage
 
 POLL_SECONDS = 0.1
 SURVEY_SECONDS = 2
-# For a task that has never been timed. It starts early, in case it is long.
-UNKNOWN_SECONDS = 240
 
 
 class Run:
@@ -48,11 +47,11 @@ class Run:
 
 
 class Queue:
-    def __init__(self, machine: Machine, tasks: list[Task], durations: dict[str, float]) -> None:
+    def __init__(self, machine: Machine, tasks: list[Task], durations: Durations) -> None:
         self._machine, self._durations = machine, durations
         self._passed: set[str] = set()
         self._origin = self._surveyed = time.monotonic()
-        self.waiting = list(tasks)
+        self.waiting = list(map(durations.sized, tasks))
         self.running: list[Run] = []
 
     def run(self, only_prepare: bool = False) -> Generator[Ending, None, None]:
@@ -67,7 +66,7 @@ class Queue:
                     self._machine.release(run.task)
                     if not ending.problem:
                         self._passed.add(run.task.name)
-                        self.waiting += run.task.successors()
+                        self.waiting += map(self._durations.sized, run.task.successors())
                     yield ending
             if not only_prepare:
                 yield from map(Ending.blocked, self.waiting)
@@ -76,7 +75,7 @@ class Queue:
 
     def _start_what_fits(self, only_prepare: bool) -> None:
         """In strict order, or small tasks would keep a large one waiting until the end."""
-        self.waiting.sort(key=lambda task: (not task.prepares, -self._durations.get(task.name, UNKNOWN_SECONDS)))
+        self.waiting.sort(key=lambda task: (not task.prepares, -self._durations.seconds(task)))
         for task in [each for each in self.waiting if self._passed.issuperset(each.after)]:
             if (only_prepare and not task.prepares) or not self._machine.has_room_for(task):
                 break

@@ -12,6 +12,8 @@ SCENARIOS = ["lender-outage", "coordinator-disks", "site-paused"]
 FURTHER_SCENARIOS = "random mid-loop leader-lost resumed late-replies site-disks memory site-killed site-rot crowd".split()
 CORES_FOR_ALL_SCENARIOS = 16
 SCENARIO_NEEDS = Needs(4, 7, pinned=True)
+# It waits for nothing but its jobs, and they have only so long.
+CROWD_NEEDS = Needs(6, 7, pinned=True)
 
 
 def names() -> list[str]:
@@ -55,4 +57,5 @@ def _build(suites: set[str]) -> Task:
 
 def _scenario(name: str, options: list[str]) -> Task:
     command = [sys.executable, "-m", "verification.faults", name, "--size", "small", "--faults", "12", *options]
-    return Task(f"faults/{name}", SCENARIO_NEEDS, command, after=["build"], tests=[f"the scenario {name}"])
+    needs = CROWD_NEEDS if name == "crowd" else SCENARIO_NEEDS
+    return Task(f"faults/{name}", needs, command, after=["build"], tests=[f"the scenario {name}"])

@@ -12,6 +12,7 @@ import pytest
 from ...differential.campaign import Session
 from ...differential.verdict import Kind, Verdict
 from ...runner import java, report, task
+from ...runner.durations import Durations
 from ...runner.machine import Machine, allowed_cores
 from ...runner.schedule import Queue
 from ...runner.task import ROOT, Needs, Result, Task
@@ -30,9 +31,13 @@ def shell(name, script="true", cores=1, gib=1, pinned=False, **more):
     return Task(name, Needs(cores, gib, pinned), ["sh", "-c", script], **({"tests": [name]} | more))
 
 
-def run(tasks, durations=None, gib=1):
+def recorded(**seconds):
+    return Durations({name: {"seconds": time, "cores": 3, "gib": 4} for name, time in seconds.items()})
+
+
+def run(tasks, **seconds):
     """The memory is that of one task, so they run in turn."""
-    return {each.task.name: each for each in Queue(Machine(allowed_cores(), gib), tasks, durations or {}).run()}
+    return {each.task.name: each for each in Queue(Machine(allowed_cores(), 1), tasks, recorded(**seconds)).run()}
 
 
 def printed(endings, capsys):
@@ -66,7 +71,12 @@ def test_a_small_machine_runs_a_large_task_alone():
 def test_preparation_goes_first_and_then_the_longest_and_new_tasks_are_taken_for_long():
     listing = shell("list", tests=[], successors=lambda: [shell("long")])
     tasks = [shell("short"), shell("new"), listing]
-    assert list(run(tasks, {"short": 5, "long": 900})) == ["list", "long", "new", "short"]
+    assert list(run(tasks, short=5, long=900)) == ["list", "long", "new", "short"]
+
+
+def test_what_a_task_was_seen_to_use_sizes_it_unless_it_is_pinned():
+    assert recorded(a=9).sized(shell("a")).needs == Needs(3, 5)
+    assert recorded(a=9).sized(shell("a", cores=4, pinned=True)).needs == Needs(4, 1, pinned=True)
 
 
 def test_a_test_that_gives_no_result_fails_though_its_task_exits_well(capsys):
