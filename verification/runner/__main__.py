@@ -38,7 +38,7 @@ from . import durations, report, suites
 from .durations import Durations
 from .machine import Machine, allowed_cores, free_gib
 from .schedule import Queue
-from .task import Task, is_within
+from .task import Ending, Needs, Task, is_within
 
 SIZES = ("--sweep", "--scripts", "--differential")
 
@@ -86,14 +86,11 @@ def _run(queue: Queue, wanted: list[str]) -> int:
     with closing(queue.run()) as endings:
         for ending in endings:
             run.add(ending, [each.task.name for each in queue.running], len(queue.waiting))
-    unmatched = _unmatched(wanted, [ending.task for ending in run.endings])
-    for name in unmatched:
-        print(f"FAILED {name}: it names no test. Try bin/test {name.partition('/')[0]} --tests.")
-    return 0 if run.close() and not unmatched else 1
-
-
-def _unmatched(wanted: list[str], tasks: list[Task]) -> list[str]:
-    return [name for name in wanted if not any(is_within(task.name, name) for task in tasks)]
+    for name in wanted:
+        if not any(is_within(ending.task.name, name) for ending in run.endings):
+            problem = f"no test of that name was found. Try bin/test {name.partition('/')[0]} --tests"
+            run.add(Ending.unrun(Task(name, Needs(0, 0), []), problem), [], 0)
+    return 0 if run.close() else 1
 
 
 def _print_tests(queue: Queue) -> int:

@@ -12,13 +12,20 @@ from .task import ROOT, Needs, Task, folder_of
 TEST_METHOD = re.compile(r"@(Test|\w+Test|TestFactory|TestTemplate)\b")
 
 # Classes that get a task of their own.
-APART = {"RandomFaultsTest", "LongChainTest", "LostDiskTest"}
+APART = {"RandomFaultsTest", "LongChainTest", "LostDiskTest", "LuckyAgreementTest"}
 
-# The first that takes in a task's name counts.
-NEEDS = {
-    "java/coordinator/ledger": Needs(3, 3, pinned=True),
-    "java": Needs(2, 2),
+# The tasks that hold elections, or wait for real sockets, threads and processes, by how their names start.
+PINNED_CORES = {
+    "java/cli/links": 2,
+    "java/cli/shaper": 2,
+    "java/coordinator/api": 3,
+    "java/coordinator/jobs": 3,
+    "java/coordinator/ledger": 3,
+    "java/protocol/link": 2,
+    "java/site/scan": 3,
+    "java/site/top": 3,
 }
+USUAL_NEEDS = Needs(2, 2)
 
 
 @dataclass(frozen=True)
@@ -71,13 +78,18 @@ def _task(name: str, classes: list[TestClass]) -> Task:
         exec "$JAVA_HOME/bin/java" -ea -cp "$path" "$@" """
     return Task(
         name,
-        next(needs for within, needs in NEEDS.items() if name.startswith(within)),
+        _needs_of(name),
         ["sh", "-c", script, "sh", *flags, *launcher],
         cwd=module,
         after=["build"],
         tests=[each.name for each in classes],
         results=lambda: [each for file in sorted(reports.glob("TEST-*.xml")) for each in results_in(file, _name_of)],
     )
+
+
+def _needs_of(task: str) -> Needs:
+    cores = next((cores for start, cores in PINNED_CORES.items() if task.startswith(start)), None)
+    return Needs(cores, 3, pinned=True) if cores else USUAL_NEEDS
 
 
 def _name_of(case: ElementTree.Element) -> str:

@@ -68,8 +68,8 @@ class Queue:
                         self._passed.add(run.task.name)
                         self.waiting += map(self._durations.sized, run.task.successors())
                     yield ending
-            if not only_prepare:
-                yield from map(Ending.blocked, self.waiting)
+            for task in [] if only_prepare else self.waiting:
+                yield Ending.unrun(task, f"not run, for want of {' and '.join(task.after)}")
         finally:
             self._interrupt()
 

@@ -90,9 +90,9 @@ class Ending:
         return Ending(task, usage, results, ", and ".join(problems))
 
     @staticmethod
-    def blocked(task: Task) -> "Ending":
+    def unrun(task: Task, problem: str) -> "Ending":
         results = [Result(test, "failed") for test in task.tests or [task.name]]
-        return Ending(task, Usage(), results, f"not run, for want of {' and '.join(task.after)}")
+        return Ending(task, Usage(), results, problem)
 
 
 def folder_of(task: str) -> Path:
