@@ -89,7 +89,7 @@ def _task(name: str, classes: list[TestClass]) -> Task:
 
 def _needs_of(task: str) -> Needs:
     cores = next((cores for start, cores in PINNED_CORES.items() if task.startswith(start)), None)
-    return Needs(cores, 3, pinned=True) if cores else USUAL_NEEDS
+    return Needs(cores, 3.5, pinned=True) if cores else USUAL_NEEDS
 
 
 def _name_of(case: ElementTree.Element) -> str:

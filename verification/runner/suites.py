@@ -11,9 +11,9 @@ DEFAULT = ["java", "core", "accuracy"]
 SCENARIOS = ["lender-outage", "coordinator-disks", "site-paused"]
 FURTHER_SCENARIOS = "random mid-loop leader-lost resumed late-replies site-disks memory site-killed site-rot crowd".split()
 CORES_FOR_ALL_SCENARIOS = 16
-SCENARIO_NEEDS = Needs(4, 7, pinned=True)
+SCENARIO_NEEDS = Needs(4, 9, pinned=True)
 # It waits for nothing but its jobs, and they have only so long.
-CROWD_NEEDS = Needs(6, 7, pinned=True)
+CROWD_NEEDS = Needs(6, 13, pinned=True)
 
 
 def names() -> list[str]:

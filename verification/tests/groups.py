@@ -2,6 +2,8 @@
 
 from ..runner.task import Needs
 
+FORCED_SWEEP = "test_no_forced_plan_gives_the_sweep_a_wrong_result"
+
 # A test belongs to the first group that names it, its file or one of its fixtures. Tests that share a cluster should
 # share a group, so that it is started once. Any other test is in a group that is named after its file.
 GROUPS = {
@@ -12,6 +14,8 @@ GROUPS = {
         "small": {"small"},
     },
     "accuracy": {
+        "sweep-forced-1": {f"{FORCED_SWEEP}[centre-fuse]", f"{FORCED_SWEEP}[sites-keep]"},
+        "sweep-forced-2": {f"{FORCED_SWEEP}[scan-keep]", f"{FORCED_SWEEP}[naive]"},
         "sweep": {"run_sweep"},
         "scripts": {"run_scripts"},
         "edges": {"run_edges"},
@@ -39,14 +43,13 @@ GROUPS = {
     },
 }
 
-# By task, or else by suite. After a run, target/tests/tasks.tsv has what each task used beside what it asked for.
+# By task, or else by suite. Unless a task is pinned, runner/durations.tsv overrides this with what it was seen to use.
 NEEDS = {
-    "core/consortium": Needs(4, 10),
-    "core/long-loops": Needs(4, 10),
+    "core/consortium": Needs(4, 8),
     "joined": Needs(3, 5, pinned=True),
     "workers": Needs(4, 8, pinned=True),
 }
-USUAL_NEEDS = Needs(2, 4)
+USUAL_NEEDS = Needs(2.5, 4)
 
 
 def group_of(test) -> str:
