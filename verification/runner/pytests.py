@@ -18,9 +18,11 @@ def suites() -> list[str]:
 
 def listing_task(suite: str, options: list[str], is_wanted: Callable[[str], bool]) -> Task:
     name = f"list/{suite}"
-    listing = folder_of(name) / "tests.json"
+    listing, report = folder_of(name) / "tests.json", folder_of(name) / "junit.xml"
 
     def successors() -> list[Task]:
+        if not listing.exists():
+            return []
         listed = json.loads(listing.read_text())
         groups: dict[str, list[str]] = defaultdict(list)
         for test, group in listed["groups"].items():
@@ -28,14 +30,17 @@ def listing_task(suite: str, options: list[str], is_wanted: Callable[[str], bool
         made = (_task(suite, group, tests, listed["python"], options) for group, tests in groups.items())
         return [task for task in made if is_wanted(task.name)]
 
-    command = [ROOT / "bin" / "prepare-tests", "pytest", suite, "--collect-only", "-q", f"--list-to={listing}", *options]
-    return Task(name, Needs(0.25, 0.5), list(map(str, command)), successors=successors)
+    # Its results are the files that fail or skip when they are imported. The others still run.
+    command = [str(ROOT / "bin" / "prepare-tests"), "pytest", suite, "--collect-only", "-qq", f"--list-to={listing}"]
+    command += [f"--junitxml={report}", *options]
+    return Task(name, Needs(0.25, 0.5), command, results=lambda: results_in(report, _name_of), successors=successors)
 
 
 def _task(suite: str, group: str, tests: list[str], python: str, options: list[str]) -> Task:
     name = f"{suite}/{group}"
     report = folder_of(name) / "junit.xml"
-    pytest = [python, "-m", "pytest", f"verification/tests/{suite}", f"--group={group}", f"--junitxml={report}"]
+    files = dict.fromkeys(f"verification/{test.partition('::')[0]}" for test in tests)
+    pytest = [python, "-m", "pytest", *files, f"--group={group}", f"--junitxml={report}"]
     # Outside the checkout, as a user's files are. What a task that fails leaves there explains the failure.
     script = """
         scratch=$(mktemp -d -t larkspur-tests-XXXXXX)

@@ -66,7 +66,7 @@ class Queue:
                     self._machine.release(run.task)
                     if not ending.problem:
                         self._passed.add(run.task.name)
-                        self.waiting += map(self._durations.sized, run.task.successors())
+                    self.waiting += map(self._durations.sized, run.task.successors())
                     yield ending
             for task in [] if only_prepare else self.waiting:
                 yield Ending.unrun(task, f"not run, for want of {' and '.join(task.after)}")

@@ -35,7 +35,7 @@ class Task:
     tests: Sequence[str] = ()
     # Without this, the task is one test that passes by its exit code, or no test if it only prepares others.
     results: Callable[[], list[Result]] | None = None
-    # The tasks that can be made only once this one has passed.
+    # The tasks that can be made only once this one has ended.
     successors: Callable[[], list["Task"]] = list
 
     @property
