@@ -19,9 +19,15 @@ Measured through the new queue on 8 cores of a machine whose other cores were bu
 | 600 of the fuzzer's 4,000 scripts | 182 | 477 |
 | `test_long_loops.py` | 447 | 1,411 |
 | The scenario `crowd`, on 4 cores | 450 | 1,593 |
+| The scenario `site-paused`, on 4 cores | 262 | 724 |
+| The demo | 258 | 890 |
 
 Two guesses were wrong. Java, which had the machine to itself for 8 to 14 minutes, is a twentieth of the budget. And a cluster is not
 cheap: a task that does little but start four sites takes over 150 CPU seconds. So cutting a suite finer is not free.
+
+A simulation of the queue, with these figures and a guess for each task that had not run, gave 39 minutes on 32 cores. The guesses err on
+the long side, but 30 minutes is not shown. What limits it is the total, and no longer the order. The largest parts are the fault
+scenarios, the accuracy suite, and the start of each cluster.
 
 ## The choices
 

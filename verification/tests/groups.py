@@ -47,6 +47,7 @@ GROUPS = {
 NEEDS = {
     "core/consortium": Needs(4, 8),
     "joined": Needs(3, 5, pinned=True),
+    "known": Needs(4, 5, pinned=True),
     "workers": Needs(4, 8, pinned=True),
 }
 USUAL_NEEDS = Needs(2.5, 4)
