@@ -30,7 +30,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     private static final int MOST_UNITS_OF_A_SUM = 2;
 
     /** A library may err to one side on average, which adds up over the rows. So 17 errors in 32 go one way. */
-    private static final int UPWARD_OF_32 = 17;
+    public static final int UPWARD_OF_32 = 17;
 
     /** Far more than two amplified runs differ in, if their result is anywhere near the tolerance. */
     public static final int LAST_BITS = 38;
@@ -39,7 +39,8 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
     private static final double NEARLY_EQUAL = 0x1p-46;
 
     private static final long INFINITE = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
-    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+    /** The multiplier of the hash that picks an error. */
+    public static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     public Perturbation {
         if (draw < 0 || draw >= DRAWS) {
@@ -208,24 +209,64 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         return Math.copySign(Double.longBitsToDouble(moved < 0 ? 0 : moved > INFINITE ? INFINITE : moved), result);
     }
 
-    /** From 1 to {@code most} in size, before it is amplified. It has no branch that the key decides, for speed. */
-    private long units(long key, int most) {
-        long random = mix(key + (draw / 2 + (amplified ? DRAWS : 1)) * GOLDEN_RATIO);
-        long side = (((random & 31) - UPWARD_OF_32) >> 63 | 1) * (2 * (draw & 1) - 1);
-        long share = random >>> (isForTies() ? 16 : 16 + 16 * (draw & 1)) & 0xffff;
-        long least = amplified ? AMPLIFICATION : 1;
-        return side * (least + (((most - 1) * least * share + 0x8000) >> 16));
+    /**
+     * How errors of one kind are drawn from the hash of their operands. A vector kernel does the same with these numbers.
+     *
+     * @param ignoredBits the last so many of an operand's, which are rounded away
+     * @param side 1 or -1, by which a draw differs from its mirror image
+     * @param shareAt the place in the hash of the 16 bits that give an error's size
+     * @param least the smallest error, in units in the last place
+     * @param spread how much larger the largest is
+     */
+    public record Errors(int ignoredBits, long salt, long side, int shareAt, long least, long spread) {
+        /** What the operands so far add to the key of the next. */
+        public long keyAfter(long earlier) {
+            return Long.rotateLeft((earlier + 1) * GOLDEN_RATIO, 31);
+        }
+
+        public long halfOfIgnored() {
+            return 1L << ignoredBits >>> 1;
+        }
+
+        private long key(long earlier, double operand) {
+            return keyAfter(earlier) + ((Double.doubleToRawLongBits(operand) + halfOfIgnored()) >>> ignoredBits);
+        }
+
+        private long units(long key) {
+            long random = mix(key + salt);
+            long share = random >>> shareAt & 0xffff;
+            return side * (((random & 31) - UPWARD_OF_32) >> 63 | 1) * (least + ((spread * share + 0x8000) >> 16));
+        }
     }
 
-    private boolean isForTies() {
-        return amplified && draw < 2;
+    public Errors ofResults() {
+        return errors(MOST_UNITS_OF_A_RESULT);
+    }
+
+    public Errors ofSums() {
+        return errors(MOST_UNITS_OF_A_SUM);
+    }
+
+    private Errors errors(int most) {
+        boolean forTies = amplified && draw < 2;
+        long least = amplified ? AMPLIFICATION : 1;
+        return new Errors(
+                forTies ? LAST_BITS : 0,
+                (draw / 2 + (amplified ? DRAWS : 1)) * GOLDEN_RATIO,
+                2L * (draw & 1) - 1,
+                forTies ? 16 : 16 + 16 * (draw & 1),
+                least,
+                (most - 1) * least);
+    }
+
+    /** From 1 to {@code most} in size, before it is amplified. */
+    private long units(long key, int most) {
+        return errors(most).units(key);
     }
 
     /** Adds an operand to the hash that picks an error. */
     private long key(long earlier, double operand) {
-        long bits = Double.doubleToRawLongBits(operand);
-        return Long.rotateLeft((earlier + 1) * GOLDEN_RATIO, 31)
-                + (isForTies() ? (bits + (1L << (LAST_BITS - 1))) >>> LAST_BITS : bits);
+        return ofSums().key(earlier, operand);
     }
 
     private static long mix(long seed) {

@@ -83,6 +83,11 @@ public final class RowPanel implements AutoCloseable {
         }
     }
 
+    /** The panel's own memory, if row-major cells of this width may be written straight to it. Otherwise a segment of no bytes. */
+    public MemorySegment roomForRowsOf(int width) {
+        return width == cols && stride() == width ? cells.asSlice(0, offsetOf(rows)) : MemorySegment.NULL;
+    }
+
     /** Fills the first {@code count} rows from row-major values. */
     public void copy(double[] values, int count) {
         for (int row = 0; row < count; row++) {

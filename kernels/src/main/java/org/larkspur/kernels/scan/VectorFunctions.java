@@ -13,6 +13,11 @@ import org.larkspur.algebra.UnaryOp;
  * with their definitions to a few units in the last place. Each case stores its own result, so that no vector is boxed.
  */
 public final class VectorFunctions {
+    /** {@link #map} or {@link #mapByDefinition}. */
+    public interface Library {
+        void map(UnaryOp function, double[] in, double[] out, int count);
+    }
+
     private VectorFunctions() {}
 
     public static void map(UnaryOp function, double[] in, double[] out, int count) {
@@ -54,6 +59,21 @@ public final class VectorFunctions {
             all &= values[i] == 0 || (Math.abs(values[i]) >= least && Math.abs(values[i]) < greatest);
         }
         return all;
+    }
+
+    /** The index of the first value from {@code from} on that is infinite or under {@code least} in magnitude, or {@code count}. */
+    public static int nextOutside(double[] values, int from, int count, double least) {
+        int i = from;
+        for (; i + LANES <= count; i += LANES) {
+            DoubleVector size = at(values, i).abs();
+            if (size.lt(least).or(size.eq(Double.POSITIVE_INFINITY)).anyTrue()) {
+                break;
+            }
+        }
+        while (i < count && !(Math.abs(values[i]) < least || Double.isInfinite(values[i]))) {
+            i++;
+        }
+        return i;
     }
 
     /** Gives the same bits every time. The last bits of the vector functions change once they have been compiled. */

@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.Perturbation;
 import org.openjdk.jmh.annotations.*;
 
 /** The scan's kernels and their scalar twins, on one tile of 400 columns. */
@@ -18,6 +19,7 @@ import org.openjdk.jmh.annotations.*;
 public class ScanKernelBenchmark {
     private static final int ROWS = 128;
     private static final int COLS = 400;
+    private static final Perturbation PERTURBATION = new Perturbation(0, false, false);
 
     private final Random random = new Random(1);
     private final double[][] cells = matrix(ROWS, COLS);
@@ -31,6 +33,7 @@ public class ScanKernelBenchmark {
     private final RunningSums running =
             new RunningSums(new double[RowPanel.strideFor(COLS)], new double[RowPanel.strideFor(COLS)]);
     private final ColumnRanges ranges = new ColumnRanges(COLS);
+    private final RowNoise noise = new RowNoise();
     private final Magnitudes magnitudes = new Magnitudes();
 
     @State(Scope.Thread)
@@ -89,6 +92,19 @@ public class ScanKernelBenchmark {
     @Benchmark
     public double[] scalarSigmoid() {
         return ScalarTwins.map(UnaryOp.SIGMOID, scores[0]);
+    }
+
+    @Benchmark
+    public void perturbedExponential() {
+        noise.function(PERTURBATION, VectorFunctions::map, UnaryOp.EXP, scores[0], out, ROWS);
+    }
+
+    @Benchmark
+    public void scalarPerturbedExponential() {
+        VectorFunctions.map(UnaryOp.EXP, scores[0], out, ROWS);
+        for (int i = 0; i < ROWS; i++) {
+            out[i] = PERTURBATION.function(UnaryOp.EXP, scores[0][i], out[i]);
+        }
     }
 
     @Benchmark

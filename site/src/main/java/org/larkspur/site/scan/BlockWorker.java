@@ -43,12 +43,13 @@ final class BlockWorker implements AutoCloseable {
         long start = System.nanoTime();
         ScanTask any = slots.getFirst().task();
         List<ScanTask.Slot> active = open(slots);
-        cache.startBlock(block);
+        cache.startUncheckedBlock(block);
         try {
             if (!active.equals(arranged)) {
                 arrange(active);
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
+            cache.checkBlock();
             meter.swept(any.blocks(), showsRate ? flops : 0, System.nanoTime() - start - cache.copyNanos());
 
         } catch (RuntimeException | Error e) {

@@ -44,7 +44,7 @@ final class CellSteps {
             MemorySegment block = tile.cells(table);
             for (int i = 0; i < tile.count(); i++) {
                 int at = i * columns.length;
-                DerivedTable.read(block, (long) tile.rows()[i] * table.cols(), runs, out, at);
+                DerivedTable.read(block, (long) tile.panelRows().list()[i] * table.cols(), runs, out, at);
                 for (int j : constants) {
                     out[at + j] = 1;
                 }
@@ -63,7 +63,7 @@ final class CellSteps {
         }
     }
 
-    static Step map(RowCompiler.Mapping mapping, UnaryOp function, double[] in, double[] out, int cols) {
+    static Step map(VectorFunctions.Library mapping, UnaryOp function, double[] in, double[] out, int cols) {
         return tile -> mapping.map(function, in, out, tile.count() * cols);
     }
 

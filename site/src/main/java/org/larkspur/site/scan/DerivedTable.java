@@ -71,15 +71,15 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
 
         /** The tile's i-th row, at the start of an array that is for reading only, until the next call. */
         public double[] row(Tile tile, int i) {
-            return rows(tile::cells, tile.rows(), i, 1, 0);
+            return rows(tile::cells, tile.panelRows().list(), i, 1);
         }
 
         /**
          * Likewise for up to {@link #rowsAtOnce} rows, one after another.
          *
-         * @param rows from index {@code from} on, the rows' positions in the block, less {@code first}
+         * @param rows from index {@code from} on, the rows' positions in the tile
          */
-        double[] rows(Function<Table, MemorySegment> blocks, int[] rows, int from, int count, int first) {
+        double[] rows(Function<Table, MemorySegment> blocks, int[] rows, int from, int count) {
             for (int i = 0; i < code.length; i++) {
                 double[] out = registers[i];
                 switch (code[i]) {
@@ -104,7 +104,7 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                     case Instruction.Read step -> {
                         MemorySegment block = blocks.apply(sources[i]);
                         for (int row = 0; row < count; row++) {
-                            long firstCell = (long) (first + rows[from + row]) * sources[i].cols();
+                            long firstCell = (long) rows[from + row] * sources[i].cols();
                             read(block, firstCell, step.columns(), out, row * step.cols());
                         }
                     }

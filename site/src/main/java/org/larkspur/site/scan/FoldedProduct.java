@@ -72,9 +72,10 @@ final class FoldedProduct {
             VectorFunctions.shift(scores, offset, scores, tile.count());
         }
         boolean unsafe = derived != null && !tile.inSafeRange(derived);
+        // Fused multiply-adds can make an infinity of terms that overflow both ways, where the script has NaN.
         for (int i = 0; i < tile.count(); i++) {
-            // Fused multiply-adds can make an infinity of terms that overflow both ways, where the script has NaN.
-            if (unsafe || Math.abs(scores[i]) < leastAccurateScore || Double.isInfinite(scores[i])) {
+            i = unsafe ? i : VectorFunctions.nextOutside(scores, i, tile.count(), leastAccurateScore);
+            if (i < tile.count()) {
                 scores[i] = folded.asWritten().times(tile, i, coefficients);
             }
         }

@@ -19,10 +19,17 @@ import org.larkspur.site.store.Table;
  * its rounding error grows with the shift and not with what is left. The column's statistics only tell where that is likely
  * to be harmless. What decides is the check of each score ({@link FoldedProduct}), which falls back on the script's own order.
  *
+ * @param isShifted whether any of the panel's cells differs from the view's by more than its scale
  * @param asWritten the same columns, for that fallback
  */
 record FoldedView(
-        PanelSource source, ColumnView view, PanelColumns columns, int firstCol, int endCol, Operand.Direct asWritten) {
+        PanelSource source,
+        ColumnView view,
+        PanelColumns columns,
+        int firstCol,
+        int endCol,
+        boolean isShifted,
+        Operand.Direct asWritten) {
     /** A shift that is so much larger than the typical values would fail most of those checks. */
     private static final double LARGEST_SHIFT = 100;
 
@@ -31,11 +38,6 @@ record FoldedView(
 
     /** A base is not shared if it has more than so many times the columns that are wanted of it. */
     private static final int MOST_COMPUTED_IN_VAIN = 4;
-
-    /** Whether any of the panel's cells differs from the view's by more than its scale. */
-    boolean isShifted() {
-        return Arrays.stream(columns.shifts(), firstCol, endCol).anyMatch(shift -> shift != 0);
-    }
 
     /** The columns of a view that can be folded together, ascending. */
     static int[] foldableColumns(ColumnView view, Table table) {
@@ -110,6 +112,7 @@ record FoldedView(
         }
         PanelColumns columns = new PanelColumns(
                 view.columns(), view.scales(), shifts, rawShifts, dense.build().toArray());
-        return new FoldedView(source, view, columns, firstCol, Math.max(endCol, firstCol + 1), asWritten);
+        boolean shifted = Arrays.stream(shifts).anyMatch(shift -> shift != 0);
+        return new FoldedView(source, view, columns, firstCol, Math.max(endCol, firstCol + 1), shifted, asWritten);
     }
 }

@@ -143,7 +143,7 @@ sealed interface Operand {
         @Override
         public double times(Tile tile, int i, double[] weights) {
             MemorySegment block = tile.cells(table);
-            long first = (long) tile.rows()[i] * table.cols();
+            long first = (long) tile.panelRows().list()[i] * table.cols();
             double score = 0;
             for (int column = 0; column < weights.length; column++) {
                 int col = view.columns()[column];

@@ -54,6 +54,10 @@ final class PanelLayout {
         return column.deviation() < Math.ulp(column.mean()) ? column.mean() : Math.rint(column.mean() / grain) * grain;
     }
 
+    boolean changesNothing() {
+        return changed.length == 0;
+    }
+
     boolean blanked(int col) {
         return statistics[col].nonFinite() > 0;
     }

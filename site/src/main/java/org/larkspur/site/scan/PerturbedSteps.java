@@ -4,18 +4,14 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.Perturbation;
+import org.larkspur.kernels.scan.VectorFunctions.Library;
 
 /** The steps of a perturbed run whose rounding differs from the script's own. */
 final class PerturbedSteps {
     private PerturbedSteps() {}
 
-    /** Follows the step that put the function's results in {@code out}. */
-    static Step function(Perturbation how, UnaryOp function, double[] in, double[] out, int cols) {
-        return tile -> {
-            for (int i = 0; i < tile.count() * cols; i++) {
-                out[i] = how.function(function, in[i], out[i]);
-            }
-        };
+    static Step function(Perturbation how, Library library, UnaryOp function, double[] in, double[] out, int cols) {
+        return tile -> tile.noise().function(how, library, function, in, out, tile.count() * cols);
     }
 
     static Step binary(Perturbation how, BinaryOp function, double[] left, double[] right, double[] out, int cols) {
@@ -36,11 +32,7 @@ final class PerturbedSteps {
 
     /** Follows the step that put a product with halved weights in {@code out}. */
     static Step doubled(Perturbation how, double[] out, int cols) {
-        return tile -> {
-            for (int i = 0; i < tile.count() * cols; i++) {
-                out[i] = how.doubled(out[i]);
-            }
-        };
+        return tile -> tile.noise().doubled(how, out, tile.count() * cols);
     }
 
     static Step sums(Perturbation how, double[] in, Matrix weights, double[] out) {

@@ -22,6 +22,7 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.FilterEvidence;
 import org.larkspur.gate.filter.InnerFilter;
 import org.larkspur.gate.view.ColumnView;
+import org.larkspur.kernels.scan.VectorFunctions.Library;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
 import org.larkspur.site.memory.KeptValue;
@@ -35,14 +36,10 @@ final class RowCompiler {
     /** A step in one frame, and its place in a thread's schedule. */
     private static final int BYTES_OF_A_STEP = 64;
 
-    interface Mapping {
-        void map(UnaryOp function, double[] in, double[] out, int count);
-    }
-
     private final Request request;
     private final CohortName cohort;
     private final RowGraph graph;
-    private final Mapping mapping;
+    private final Library mapping;
     private final Registers registers = new Registers();
     private final Map<Value, Integer> registerOf = new IdentityHashMap<>();
     private final List<Step.Unbound> steps = new ArrayList<>();
@@ -55,7 +52,7 @@ final class RowCompiler {
 
     private long sharedBytes;
 
-    RowCompiler(Request request, CohortName cohort, RowGraph graph, Mapping mapping) {
+    RowCompiler(Request request, CohortName cohort, RowGraph graph, Library mapping) {
         this.mapping = mapping;
         this.graph = graph;
         this.request = request;
@@ -189,10 +186,8 @@ final class RowCompiler {
     private void perturb(Value value, RowOp op, Perturbation how, int in, int out) {
         int cols = value.node.input(0).cols();
         switch (op) {
-            case RowOp.Unary(UnaryOp function) -> {
-                steps.add(r -> CellSteps.map(mapping, function, r[in], r[out], cols));
-                steps.add(r -> PerturbedSteps.function(how, function, r[in], r[out], cols));
-            }
+            case RowOp.Unary(UnaryOp function) ->
+                steps.add(r -> PerturbedSteps.function(how, mapping, function, r[in], r[out], cols));
             case RowOp.Binary(BinaryOp function) ->
                 overWidened(
                         value,

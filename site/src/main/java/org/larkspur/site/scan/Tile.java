@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.PanelRows;
+import org.larkspur.kernels.scan.RowNoise;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
@@ -78,8 +79,8 @@ public final class Tile {
         return rows;
     }
 
-    /** The whole block of a table that has the cohort's keys. */
-    public MemorySegment cells(Table table) {
+    /** All this stretch of a table that has the cohort's keys, in which the tile's rows are at {@link #panelRows}. */
+    MemorySegment cells(Table table) {
         return cache.cells(table);
     }
 
@@ -87,7 +88,7 @@ public final class Tile {
     double[] column(Table table, int col) {
         MemorySegment block = cells(table);
         if (block != columnBlock || col != columnIndex) {
-            int[] at = rows();
+            int[] at = members.list();
             int cols = table.cols();
             for (int i = 0; i < count; i++) {
                 column[i] = block.getAtIndex(CELL, (long) at[i] * cols + col);
@@ -96,6 +97,10 @@ public final class Tile {
             columnIndex = col;
         }
         return column;
+    }
+
+    RowNoise noise() {
+        return cache.noise();
     }
 
     /** How many of the block's rows in the cohort come before this tile. */

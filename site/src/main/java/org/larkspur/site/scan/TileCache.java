@@ -7,8 +7,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.kernels.scan.PanelRows;
+import org.larkspur.kernels.scan.RowNoise;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.BlockReader;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 
@@ -29,6 +31,8 @@ final class TileCache implements AutoCloseable {
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private final int[] missing = new int[Tile.ROWS];
     private final PanelRows firstRows = new PanelRows(Tile.ROWS);
+    private final RowNoise noise = new RowNoise();
+    private boolean checksLater;
     private int inUse;
     private int block;
     private int first;
@@ -43,7 +47,12 @@ final class TileCache implements AutoCloseable {
         final long[] loaded = new long[Tile.WORDS];
         final BlockBuffer buffer = new BlockBuffer();
         Table table;
+        BlockReader reader;
+        /** The tile's rows, or null until they are wanted. */
         MemorySegment cells;
+        /** Whether those were read straight into the panel. */
+        boolean inPanel;
+
         PanelLayout layout;
 
         /** The columns that are copied: all that anyone has asked for in this block. */
@@ -53,6 +62,11 @@ final class TileCache implements AutoCloseable {
 
         Slot(int cols) {
             this.cols = cols;
+        }
+
+        PanelLayout layout() {
+            layout = layout == null ? PanelLayout.of(table) : layout;
+            return layout;
         }
 
         void close() {
@@ -105,8 +119,25 @@ final class TileCache implements AutoCloseable {
                 + scratch.bytes();
     }
 
+    /** Its rows have passed their checksum before any is shown. */
     void startBlock(int index) {
         block = index;
+        checksLater = false;
+    }
+
+    /** Each tile is copied only when its turn comes. Nothing that comes of them holds until {@link #checkBlock} returns. */
+    void startUncheckedBlock(int index) {
+        block = index;
+        checksLater = true;
+    }
+
+    /** @throws java.io.UncheckedIOException if any table's block is corrupt */
+    void checkBlock() {
+        long start = System.nanoTime();
+        try (var _ = disks.begin()) {
+            slots.subList(0, inUse).forEach(slot -> slot.reader.check());
+        }
+        copyNanos += System.nanoTime() - start;
     }
 
     void startTile(int firstRow, int rows) {
@@ -115,6 +146,7 @@ final class TileCache implements AutoCloseable {
         derived.forEach(DerivedPanel::clear);
         for (int i = 0; i < inUse; i++) {
             Arrays.fill(slots.get(i).loaded, 0);
+            slots.get(i).cells = null;
         }
     }
 
@@ -122,7 +154,8 @@ final class TileCache implements AutoCloseable {
     long endBlock(ScanMeter meter) {
         long bytes = 0;
         for (Slot slot : slots.subList(0, inUse)) {
-            bytes += slot.cells.byteSize();
+            bytes += slot.reader.bytes();
+            slot.reader = null;
             slot.table = null;
             slot.cells = null;
             slot.layout = null;
@@ -149,6 +182,10 @@ final class TileCache implements AutoCloseable {
 
     int length() {
         return length;
+    }
+
+    RowNoise noise() {
+        return noise;
     }
 
     RowPanel scratch() {
@@ -204,10 +241,10 @@ final class TileCache implements AutoCloseable {
     /** The cells of the columns that are not asked for are finite. */
     private RowPanel panel(Table table, long[] members, int firstCol, int endCol) {
         Slot slot = slotOf(table);
-        if (slot.layout == null) {
-            slot.layout = PanelLayout.of(table);
-            slot.panel.reshape(table.cols());
+        if (slot.inPanel) {
+            return slot.panel;
         }
+        slot.panel.reshape(table.cols());
         if (firstCol < slot.firstCol || endCol > slot.endCol) {
             slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
             slot.endCol =
@@ -232,14 +269,29 @@ final class TileCache implements AutoCloseable {
 
     private void load(Slot slot, int count) {
         long start = System.nanoTime();
-        MemorySegment source = slot.cells.asSlice((long) first * slot.table.cols() * Double.BYTES);
-        slot.panel.copy(source, missing, count, slot.firstCol, slot.endCol);
-        slot.layout.apply(slot.panel, missing, count, slot.firstCol, slot.endCol);
+        slot.panel.copy(slot.cells, missing, count, slot.firstCol, slot.endCol);
+        slot.layout().apply(slot.panel, missing, count, slot.firstCol, slot.endCol);
 
         copyNanos += System.nanoTime() - start;
     }
 
+    /** With the tile's rows. */
     private Slot slotOf(Table table) {
+        Slot slot = opened(table);
+        if (slot.cells == null) {
+            MemorySegment room = slot.panel.roomForRowsOf(slot.cols);
+            room = room.byteSize() > 0 && slot.layout().changesNothing() ? room : MemorySegment.NULL;
+            long start = System.nanoTime();
+            try (var _ = disks.begin()) {
+                slot.cells = slot.reader.rows(first, length, room);
+            }
+            copyNanos += System.nanoTime() - start;
+            slot.inPanel = room.byteSize() > 0 && slot.cells.isNative() && slot.cells.address() == room.address();
+        }
+        return slot;
+    }
+
+    private Slot opened(Table table) {
         for (int i = 0; i < inUse; i++) {
             if (slots.get(i).table == table) {
                 return slots.get(i);
@@ -253,7 +305,9 @@ final class TileCache implements AutoCloseable {
         slots.add(inUse, slot);
         long start = System.nanoTime();
         try (var _ = disks.begin()) {
-            slot.cells = table.read(block, slot.buffer);
+            slot.reader = checksLater
+                    ? table.open(block, slot.buffer)
+                    : new BlockReader.Checked(table.read(block, slot.buffer), table.cols());
         }
         copyNanos += System.nanoTime() - start;
         slot.table = table;

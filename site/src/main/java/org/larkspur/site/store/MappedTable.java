@@ -39,6 +39,11 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
+    public BlockReader open(int index, BlockBuffer buffer) {
+        return file.open(index, buffer);
+    }
+
+    @Override
     public ColumnStatistics statistics(int column) {
         return file.footer().statistics().get(column);
     }

@@ -17,6 +17,11 @@ public interface Table {
      */
     MemorySegment read(int index, BlockBuffer buffer);
 
+    /** For a reader that can wait for the checksum until it has seen the whole block. */
+    default BlockReader open(int index, BlockBuffer buffer) {
+        return new BlockReader.Checked(read(index, buffer), cols());
+    }
+
     /** As {@link #read}, in memory of its own. */
     default MemorySegment block(int index) {
         try (BlockBuffer buffer = new BlockBuffer()) {

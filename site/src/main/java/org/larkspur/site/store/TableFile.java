@@ -88,17 +88,43 @@ final class TableFile implements AutoCloseable {
      * @throws UncheckedIOException if the block is corrupt. The site then sends nothing more until it is rebuilt.
      */
     MemorySegment read(int index, BlockBuffer buffer) {
+        if (cachePolicy.includes(index)) {
+            BlockReader reader = open(index, buffer);
+            MemorySegment copy = reader.rows(0, (int) (reader.bytes() / footer.rowBytes()), MemorySegment.NULL);
+            reader.check();
+            return copy;
+        }
         try {
-            MemorySegment copy = cachePolicy.includes(index) ? buffer.copyOf(cells(index)) : disk.read(index, buffer);
+            MemorySegment copy = disk.read(index, buffer);
             if (Checksum.of(copy.asByteBuffer()) == footer.checksums()[index]) {
                 return copy;
             }
-            mismatched = true;
         } catch (InternalError pageFault) {
             // So the JVM reports a mapped page that the disk could not deliver.
-            unreadable = true;
+            throw damaged(index, true);
         }
-        throw new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
+        throw damaged(index, false);
+    }
+
+    /** A block that comes off the disk arrives whole, and is checked at once. */
+    BlockReader open(int index, BlockBuffer buffer) {
+        return cachePolicy.includes(index)
+                ? new MappedBlockReader(
+                        cells(index),
+                        footer.rowBytes(),
+                        footer.checksums()[index],
+                        buffer,
+                        unread -> damaged(index, unread))
+                : new BlockReader.Checked(read(index, buffer), (int) (footer.rowBytes() / Double.BYTES));
+    }
+
+    private UncheckedIOException damaged(int index, boolean unread) {
+        if (unread) {
+            unreadable = true;
+        } else {
+            mismatched = true;
+        }
+        return new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
     }
 
     /** A row in place, which nothing has checked. */
