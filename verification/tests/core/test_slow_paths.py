@@ -37,7 +37,7 @@ def test_no_style_of_the_mix_is_slow(consortium, book, seed):
     assert all(outcome.completed for outcome in burst.outcomes)
     cells, ranged_passes = slow.cells_and_passes()
     assert cells <= 100, "of some 150,000 cells in the gradients"
-    assert ranged_passes <= 8, "a loop that carries its scores and records its loss has up to three"
+    assert ranged_passes == 0
 
 
 @pytest.mark.parametrize("name", EXAMPLES)
@@ -53,7 +53,7 @@ def test_no_example_is_slow(consortium, book, name):
 
 def test_the_slow_paths_are_counted(consortium, book):
     script = """
-        X = read("loans"); X = X[, 1:20]; score = X %*% matrix(0.1, 20, 1)
+        X = read("loans"); X = X[, 1:5]; score = X %*% matrix(0.1, 5, 1)
         write(mean(score > mean(score)), "share")"""
     slow = SlowWork(consortium, book)
 

@@ -96,6 +96,15 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
         return new RangedMatrix(value, points, points);
     }
 
+    /** Each cell is within its column's radius, and has no kink. */
+    static RangedMatrix within(Matrix value, double[] radii) {
+        double[] cells = value.values();
+        Ends full = new Ends(new double[cells.length], new double[cells.length]);
+        Arrays.setAll(full.low, cell -> cells[cell] - radii[cell % radii.length]);
+        Arrays.setAll(full.high, cell -> cells[cell] + radii[cell % radii.length]);
+        return new RangedMatrix(value, full, Ends.at(value));
+    }
+
     /** A value of which nothing is sure. */
     public static RangedMatrix anything(Matrix value) {
         Ends ends = new Ends(

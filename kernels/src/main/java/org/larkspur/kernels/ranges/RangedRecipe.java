@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -34,6 +35,9 @@ public final class RangedRecipe {
     private static final int PRODUCTS_OF_A_PRODUCT = 6;
     private static final int TIMES_FOR_SAMPLES = 4;
 
+    /** A narrower step costs little more row by row. */
+    private static final int FEWEST_COLUMNS_BOUNDED = 8;
+
     private final RangeCheck check;
     private final List<RowExpr> nodes;
     private final boolean[] rounded;
@@ -47,6 +51,10 @@ public final class RangedRecipe {
     /** Steps with one key have the same ranges, in whichever recipe. */
     private final Lineage[] keys;
 
+    /** For a wide product whose range is known beforehand, the radius of each column. It is then a leaf. Null for other steps. */
+    private final double[][] radii;
+
+    private boolean coarse;
     private final List<Integer> leaves = new ArrayList<>();
     private final Map<Lineage, Cost> costs = new HashMap<>();
 
@@ -61,12 +69,32 @@ public final class RangedRecipe {
     }
 
     public RangedRecipe(RangeCheck check) {
+        this(check, Optional.empty());
+    }
+
+    /**
+     * A recipe with wider ranges that is far quicker, since only the narrow steps are taken row by row. Rows on which it
+     * {@link #hasNoKink} add nothing to the check. Empty if it would be no quicker, or the check is not one of kinks in a sum.
+     */
+    public static Optional<RangedRecipe> coarse(RangeCheck check, Function<RowOp.Source, double[]> columnSizes) {
+        boolean applies = check.scope() == RangeCheck.Scope.KINK
+                && !(check.fragment() instanceof Fragment.Extremes)
+                && check.steps().stream().allMatch(step -> step.extremes().rows() == 0);
+        return applies
+                ? Optional.of(new RangedRecipe(check, Optional.of(new ColumnBounds(check, columnSizes))))
+                        .filter(recipe -> recipe.coarse)
+                : Optional.empty();
+    }
+
+    private RangedRecipe(RangeCheck check, Optional<ColumnBounds> bounds) {
         this.check = check;
         this.nodes = check.nodes();
         this.rounded = check.rounded();
         this.broadcasts = new RangedMatrix[nodes.size()];
-        this.sampled =
-                check.steps().stream().anyMatch(RangeCheck.Step::isSampled) ? new SampledRanges[nodes.size()] : null;
+        this.radii = new double[nodes.size()][];
+        this.sampled = bounds.isEmpty() && check.steps().stream().anyMatch(RangeCheck.Step::isSampled)
+                ? new SampledRanges[nodes.size()]
+                : null;
         this.used = new boolean[nodes.size()];
         this.roots = new ArrayList<>(check.roots());
         // An engine may add the cells of a whole matrix in any order, so those that cancel in a row need not meet
@@ -77,7 +105,9 @@ public final class RangedRecipe {
             roots.set(0, check.steps().get(roots.getFirst()).inputs().getFirst());
         }
         for (int root = 0; root < check.roots().size(); root++) {
-            used[roots.get(root)] |= root < check.fragment().operands().size() || isRounded(root);
+            boolean operand = root < check.fragment().operands().size();
+            boolean bounded = operand && radiiIfWide(bounds, roots.get(root), nodes.get(roots.get(root))) != null;
+            used[roots.get(root)] |= (operand && !bounded) || (!operand && isRounded(root));
         }
         boolean broadcastsRanges = check.steps().stream().anyMatch(RangeCheck.Step::isRanged);
         this.keys = new Lineage[nodes.size()];
@@ -89,7 +119,10 @@ public final class RangedRecipe {
             if (!used[at]) {
                 continue;
             }
-            if (rounded[at] || op instanceof RowOp.Constant) {
+            if (rounded[at] && op instanceof RowOp.Product) {
+                radii[at] = radiiIfWide(bounds, at, nodes.get(at).input(0));
+            }
+            if (radii[at] == null && (rounded[at] || op instanceof RowOp.Constant)) {
                 RangeCheck.Step step = check.steps().get(at);
                 step.inputs().forEach(input -> used[input] = true);
                 long origin = ~keys[at].a();
@@ -108,6 +141,13 @@ public final class RangedRecipe {
             }
             costs.put(keys[at], costOf(nodes.get(at).cols(), broadcasts[at] == null ? 0 : broadcasts[at].size()));
         }
+    }
+
+    private double[] radiiIfWide(Optional<ColumnBounds> bounds, int at, RowExpr wide) {
+        Optional<double[]> found =
+                bounds.filter(_ -> wide.cols() >= FEWEST_COLUMNS_BOUNDED).flatMap(known -> known.radiiOf(at));
+        coarse |= found.isPresent();
+        return found.orElse(null);
     }
 
     private Lineage keyOf(int at, boolean broadcastsRanges) {
@@ -173,6 +213,27 @@ public final class RangedRecipe {
         return leaves.stream().map(nodes::get).toList();
     }
 
+    /** Those that must have the bits of the script's own steps. */
+    public List<RowExpr> exactLeaves() {
+        return leaves.stream().filter(at -> radii[at] == null).map(nodes::get).toList();
+    }
+
+    /** Whether these {@link #roots} have no kink and no NaN in an operand, and no filter that is undecided. */
+    public boolean hasNoKink(RangedMatrix[] found) {
+        int operands = check.fragment().operands().size();
+        for (int root = 0; root < found.length; root++) {
+            for (int cell = 0; found[root] != null && cell < found[root].size(); cell++) {
+                Range full = found[root].full().get(cell);
+                if (root < operands
+                        ? full.isNaN() || found[root].kink().get(cell).isOpen()
+                        : full.holds(0)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /** Of each step, by a key that it has in every recipe that shares it. */
     public Map<Lineage, Cost> costs() {
         return costs;
@@ -193,7 +254,7 @@ public final class RangedRecipe {
             if (needed[at]) {
                 values[at] = computed.values.get(keys[at]);
                 samples[at] = computed.samples.get(keys[at]);
-                if (values[at] == null && rounded[at]) {
+                if (values[at] == null && rounded[at] && radii[at] == null) {
                     check.steps().get(at).inputs().forEach(input -> needed[input] = true);
                 }
             }
@@ -222,6 +283,10 @@ public final class RangedRecipe {
             return;
         } else if (!rounded[at]) {
             values[at] = RangedMatrix.exact(leaf.apply(node));
+            return;
+        } else if (radii[at] != null) {
+            values[at] =
+                    RangedMatrix.within(leaf.apply(node), radii[at]).named(keys[at].a(), cell -> cell % node.cols());
             return;
         }
         RangeCheck.Step step = check.steps().get(at);

@@ -198,14 +198,12 @@ public final class Evaluator implements AutoCloseable {
         Function<RangeCheck, Matrix> values =
                 check -> ((Cells) judged[work.fragments().indexOf(check.fragment())].answer()).values();
         for (CheckGroup group : CheckGroup.of(cleared)) {
-            slowPaths.countRangedRows(
-                    request.rows(group.checks().getFirst().fragment().cohort().base()));
             running.add(plans.add(
                             group.checks().stream()
                                     .map(RangeCheck::fragment)
                                     .distinct()
                                     .toList(),
-                            () -> RangeConsumer.run(passes, request, group, values)
+                            () -> RangeConsumer.run(passes, slowPaths, request, group, values)
                                     .thenAccept(failed -> decline(
                                             indices.apply(failed),
                                             Declined.because(Refusal.ROUNDING_DECIDES),

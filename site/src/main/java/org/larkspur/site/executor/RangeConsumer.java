@@ -1,23 +1,25 @@
 package org.larkspur.site.executor;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ranges.CellWidths;
+import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.kernels.ranges.RangedRecipe;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.Shardable;
+import org.larkspur.site.scan.SlowPaths;
 import org.larkspur.site.scan.Tile;
 
 /**
@@ -27,10 +29,11 @@ import org.larkspur.site.scan.Tile;
 final class RangeConsumer implements Shardable<CellWidths[]> {
     private final CheckGroup group = new CheckGroup();
     private final List<RangeCheck> checks;
-    private final List<RangedRecipe> recipes = new ArrayList<>();
-    private final Map<RowExpr, Integer> leaves = new HashMap<>();
-    private final Cohort cohort;
-    private final RowProgram program;
+    private final RecipeGroup fine;
+    /** Where it finds no kink, the fine recipes are not needed. Null if it would be no quicker. */
+    private final RecipeGroup coarse;
+
+    private final List<RangedRecipe> coarseRecipes = new ArrayList<>();
     private CellWidths[] totals;
 
     private record Plan(List<RangeCheck> checks) implements ShardPlan<CellWidths[]> {
@@ -42,17 +45,21 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
 
     private RangeConsumer(Request request, List<RangeCheck> checks) {
         this.checks = checks;
-        for (RangeCheck check : checks) {
-            recipes.add(new RangedRecipe(check));
-            group.add(check, recipes.getLast());
+        List<RangedRecipe> recipes = checks.stream().map(RangedRecipe::new).toList();
+        for (int i = 0; i < checks.size(); i++) {
+            group.add(checks.get(i), recipes.get(i));
+            RangedRecipe.coarse(checks.get(i), source -> sizesOf(request, source))
+                    .ifPresent(coarseRecipes::add);
         }
-        List<RowExpr> scanned = recipes.stream()
-                .flatMap(recipe -> recipe.leaves().stream())
-                .distinct()
-                .toList();
-        scanned.forEach(leaf -> leaves.put(leaf, leaves.size()));
-        this.cohort = recipes.getFirst().cohort();
-        this.program = RowProgram.compile(request, cohort, scanned);
+        fine = new RecipeGroup(request, recipes);
+        coarse = coarseRecipes.size() == checks.size() ? new RecipeGroup(request, coarseRecipes) : null;
+    }
+
+    private static double[] sizesOf(Request request, RowOp.Source source) {
+        return IntStream.range(0, source.cols())
+                .mapToObj(col -> request.statistics(source.dataset(), col))
+                .mapToDouble(column -> column.nonFinite() > 0 ? Double.POSITIVE_INFINITY : column.size())
+                .toArray();
     }
 
     /**
@@ -61,11 +68,13 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
      * @param cleared gives the value that would leave for a check's fragment
      */
     static CompletableFuture<List<RangeCheck>> run(
-            Scan scan, Request request, CheckGroup group, Function<RangeCheck, Matrix> cleared) {
+            Scan scan, SlowPaths slowPaths, Request request, CheckGroup group, Function<RangeCheck, Matrix> cleared) {
         Request own = request.keepingNothing();
         List<RangeCheck> checks = group.checks();
         RangeConsumer consumer = new RangeConsumer(own, checks);
-        return scan.submit(own, consumer.cohort, consumer)
+        Cohort cohort = consumer.fine.cohort();
+        slowPaths.countRangedRows(consumer.coarse == null ? request.rows(cohort.base()) : 0);
+        return scan.submit(own, cohort, consumer)
                 .thenApply(_ -> IntStream.range(0, checks.size())
                         .filter(i -> consumer.totals != null
                                 && fails(checks.get(i), consumer.totals[i], cleared.apply(checks.get(i))))
@@ -79,7 +88,7 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
 
     @Override
     public long flopsPerRow() {
-        return program.flopsPerRow() + group.flopsPerRow();
+        return fine.program().flopsPerRow() + group.flopsPerRow();
     }
 
     @Override
@@ -90,42 +99,59 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
     /** The first accumulator to finish becomes the total, which so needs no memory of its own. */
     @Override
     public long bytesPerAccumulator() {
-        return program.bytesPerFrame() + group.bytes();
+        return programs().mapToLong(RowProgram::bytesPerFrame).sum() + group.bytes();
+    }
+
+    @Override
+    public BufferNeeds footprint() {
+        BufferNeeds footprint = new BufferNeeds();
+        programs().map(RowProgram::footprint).forEach(footprint::addAll);
+        return footprint;
+    }
+
+    private Stream<RowProgram> programs() {
+        return Stream.of(fine, coarse).filter(Objects::nonNull).map(RecipeGroup::program);
     }
 
     @Override
     public Accumulator newAccumulator() {
-        RowProgram.Frame frame = program.newFrame();
+        RowProgram.Frame fineFrame = fine.program().newFrame();
+        RowProgram.Frame coarseFrame = coarse == null ? null : coarse.program().newFrame();
         CellWidths[] widths = noWidths();
         return new Visitor() {
             @Override
             public void visit(Tile tile) {
-                frame.run(tile);
+                if (coarse != null) {
+                    coarseFrame.run(tile);
+                }
+                boolean ran = false;
                 for (int first = 0; first < tile.count(); first += CheckGroup.ROWS_AT_ONCE) {
-                    add(widths, frame, first, Math.min(CheckGroup.ROWS_AT_ONCE, tile.count() - first));
+                    int rows = Math.min(CheckGroup.ROWS_AT_ONCE, tile.count() - first);
+                    if (coarse == null || mayHaveAKink(coarse.roots(coarseFrame, first, rows))) {
+                        if (!ran) {
+                            fineFrame.run(tile);
+                            ran = true;
+                        }
+                        add(widths, fine.roots(fineFrame, first, rows), rows);
+                    }
                 }
             }
 
             @Override
             public void finish() {
-                frame.finish();
                 absorb(widths);
             }
         };
     }
 
-    private void add(CellWidths[] widths, RowProgram.Frame frame, int first, int rows) {
-        Function<RowExpr, Matrix> scanned = leaf -> new Matrix(
-                rows,
-                leaf.cols(),
-                Arrays.copyOfRange(
-                        frame.values(leaves.get(leaf).intValue()), first * leaf.cols(), (first + rows) * leaf.cols()));
-        RangedRecipe.Computed computed = new RangedRecipe.Computed();
+    private boolean mayHaveAKink(List<RangedMatrix[]> roots) {
+        return !IntStream.range(0, roots.size())
+                .allMatch(i -> coarseRecipes.get(i).hasNoKink(roots.get(i)));
+    }
+
+    private void add(CellWidths[] widths, List<RangedMatrix[]> roots, int rows) {
         for (int i = 0; i < widths.length; i++) {
-            widths[i].add(
-                    recipes.get(i).roots(rows, scanned, computed),
-                    checks.get(i).fragment().operands().size(),
-                    rows);
+            widths[i].add(roots.get(i), checks.get(i).fragment().operands().size(), rows);
         }
     }
 

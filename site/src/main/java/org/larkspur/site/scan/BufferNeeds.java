@@ -75,7 +75,7 @@ public final class BufferNeeds {
         scratchCols = Math.max(scratchCols, cols);
     }
 
-    void addAll(BufferNeeds other) {
+    public void addAll(BufferNeeds other) {
         tables.addAll(other.tables);
         widthsWithPanels.addAll(other.widthsWithPanels);
         other.derived.stream().limit(TileCache.DERIVED_PANELS).forEach(derived::add);

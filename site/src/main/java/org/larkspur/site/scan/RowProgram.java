@@ -64,7 +64,7 @@ public final class RowProgram {
     }
 
     /** @param compared the roots whose values are compared, and not added up */
-    static RowProgram compile(
+    public static RowProgram compile(
             Request request, Cohort cohort, List<RowExpr> roots, List<RowExpr> alongside, List<RowExpr> compared) {
         RowGraph graph = new RowGraph(request, roots, alongside, compared);
         return new RowCompiler(request, request.nameOf(cohort), graph, VectorFunctions::map).compile(roots);

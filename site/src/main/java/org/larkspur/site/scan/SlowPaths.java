@@ -15,7 +15,7 @@ public final class SlowPaths {
         terms.add(cells * tableRows);
     }
 
-    /** A pass computes a range beside each value. */
+    /** A pass computes a range beside each value, and not only beside the scores. */
     public void countRangedRows(long tableRows) {
         rangedRows.add(tableRows);
     }

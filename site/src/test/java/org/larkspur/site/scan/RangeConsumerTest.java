@@ -9,6 +9,7 @@ import static org.larkspur.site.scan.Lender.zip;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,34 @@ class RangeConsumerTest {
             assertThat(other.ask(new RangeCheck(sum, Scope.FULL, steps, List.of(2), Matrix.scalar(1e-9)))
                             .answer())
                     .isInstanceOf(Cells.class);
+        }
+    }
+
+    /** Most rows are cleared by bounds on the columns. Those near the threshold get ranges of their own, which are narrower. */
+    @Test
+    void aWideScoreIsJudgedAsIfEveryRowHadItsOwnRanges(@TempDir Path spill) {
+        Matrix cells = table(ROWS, 8, (row, col) -> row == 0 && col == 1 ? 1e12 : row * (col + 1));
+        try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
+            RowExpr score = zip(other.read(LOANS), BinaryOp.DIVIDE, 3.6).times(Matrix.filled(8, 1, 0.1));
+            Step leaf = new Step(List.of(), Step.EXACT);
+            List<Step> steps = List.of(
+                    leaf,
+                    new Step(List.of(), Matrix.column(3.6 - 1e-12, 3.6 + 1e-12)),
+                    new Step(List.of(0, 1), Step.EXACT),
+                    new Step(List.of(2), Step.EXACT),
+                    leaf,
+                    new Step(List.of(3, 4), Step.EXACT));
+            DoubleFunction<Object> above = threshold -> other.ask(new RangeCheck(
+                            new Fragment.Sums(EVERYONE, zip(score, BinaryOp.GREATER, threshold)),
+                            Scope.KINK,
+                            steps,
+                            List.of(5),
+                            Matrix.scalar(0)))
+                    .answer();
+
+            assertThat(above.apply(2000)).isEqualTo(Refusal.ROUNDING_DECIDES);
+            assertThat(above.apply(2000.000001)).isEqualTo(new Cells(Matrix.scalar(1000)));
+            assertThat(above.apply(2000.5)).isEqualTo(new Cells(Matrix.scalar(1000)));
         }
     }
 
