@@ -550,3 +550,33 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1357](1357-testers-and-two-more-checks.md) | Testers, and two more checks |
 | [1358](1358-heartbeats-from-a-stalled-log.md) | A site with a stalled log went on answering followers |
 | [1359](1359-a-version-given-up-before-the-result.md) | H27: a version that is given up before the result is stored |
+
+## Real exports, right models and a faster scan
+
+| Entry | Decision |
+|---|---|
+| [1400](1400-one-queue-for-the-tests.md) | One queue for the tests |
+| [1401](1401-checks-of-the-python.md) | Checks of the Python, and the fuzzer's findings |
+| [1410](1410-a-sites-own-format.md) | A site's own format, found once and never guessed |
+| [1411](1411-lines-files-and-names.md) | Which files are data, which lines are rows, and which cells are names |
+| [1420](1420-the-archive-holds-tables.md) | The archive holds tables, not source files |
+| [1421](1421-one-migration-of-the-store.md) | One migration for stores of formats 1 to 3 |
+| [1422](1422-rows-that-a-publication-drops.md) | A publication counts its rows |
+| [1430](1430-membership-is-an-entry-in-the-ledger.md) | N2: membership is an entry in the ledger |
+| [1431](1431-jobs-kept-beside-a-replaced-ledger.md) | L1: jobs are kept beside a ledger that is replaced |
+| [1432](1432-an-attempt-is-closed-after-its-end-is-stored.md) | H27: an attempt is closed at the sites after its end is stored |
+| [1440](1440-weights-in-the-dispersion-and-the-classes.md) | Weights in the dispersion and in the classes |
+| [1441](1441-no-standard-error-without-a-bound.md) | No standard error without a bound |
+| [1442](1442-one-descent-and-a-second-start.md) | One descent, and a second start in place of three checks |
+| [1443](1443-a-total-beside-its-parts.md) | A total beside its parts |
+| [1450](1450-weights-reach-the-bins.md) | Weights reach everything that a fit learns |
+| [1451](1451-a-table-that-gives-every-score.md) | A points table that gives every score |
+| [1452](1452-levels-merge-by-risk.md) | Levels merge with their neighbours in risk |
+| [1453](1453-a-few-zeros-under-a-logarithm.md) | A few zeros under a logarithm |
+| [1460](1460-a-code-is-not-a-number.md) | A code is not a number |
+| [1461](1461-a-recorded-script-names-levels.md) | A recorded script names levels |
+| [1470](1470-which-centralized-run-agrees.md) | Which centralized run agrees (R7) |
+| [1471](1471-two-spellings-computed-apart.md) | Two spellings of one sum, computed apart (R7, N16) |
+| [1472](1472-a-whole-result-beside-a-balance.md) | A whole result beside a balance (R10) |
+| [1473](1473-seed-7277.md) | Seed 7277: a power of minus one |
+| [1480](1480-shift-each-cell-and-scale-once.md) | Shift each cell, and scale each sum once |
