@@ -66,7 +66,7 @@ All were on eight cores, at size `full` with seed 11 unless said otherwise. The 
 | `e55a462` | 20 runs of 19 scenarios, four of them with workers and masked joins; 12 breaks; `bin/fuzz 420`; 4,000 scripts and 300 loops from seed 7100000 | all passed, all were caught, and nothing was found |
 | from there to `acf157b` | 14 runs, and 3 at size `small`, with the new checks; the breaks `archive`, and `rot` under `rot-then-death`; `bin/fuzz 600 gate step` | `log-archive` and `leader-lost --step-burst` failed the first form of `freed`. In the second, a snapshot named every file that was left. The rest passed |
 | the same | `outages --size stand-in-slowly` | stopped without a verdict, since its disk had only 2.3 GB free |
-| `acf157b` | [the whole round](../docs/verification.md#what-it-printed) | 25 of 26 runs passed, and all 13 breaks were caught. **3 of 4,000 random scripts were wrong,** and are not mended. `bin/fuzz 420` found an HTTP 500, which is, and timed out on an endless loop |
+| `acf157b` | [the whole round](1402-past-verdicts-and-fault-runs.md#what-it-printed) | 25 of 26 runs passed, and all 13 breaks were caught. **3 of 4,000 random scripts were wrong,** and are not mended. `bin/fuzz 420` found an HTTP 500, which is, and timed out on an endless loop |
 | `d15343d` | after the cure below | `coordinator-disks`, `resumed`, and `leader-lost` with masked joins passed. The same 3 scripts were wrong, and none of the 300 loops |
 
 **The run that failed** was `coordinator-disks`, on the new check of step numbers. A leader had closed an attempt and died before committing its result, so the site had

@@ -11,7 +11,7 @@ none of the code went through that list, and then ran everything on one commit.
 | A site's lost `mark_dir` | the scenario `replaced`; `test_deployment.py` | **The site went back to its first data.** See below |
 | Renewing a certificate; adding and removing a site | `test_deployment.py` | nothing |
 | A log line about a job starts with its id | `test_api.py`, for a job that completes | nothing. By reading, one line of a worker's did not |
-| Power loss, one-way partitions and full disks, on recent code | `benchmarks.deployed.trial`, on 13 machines | no violation: [the run](../docs/scale.md#faults) |
+| Power loss, one-way partitions and full disks, on recent code | `benchmarks.deployed.trial`, on 13 machines | no violation: [the run](1403-runs-on-separate-machines.md#faults) |
 | A site that is silent one way for 150 s fails its jobs in time | the same, in each direction | after 125.8 to 126.3 s |
 
 Still unreached by any test: 200,000 aggregates, 60 s of planning, the limits on one round trip and on a masked product, and those on open requests.

@@ -5,7 +5,7 @@ Every node was its own process. It recorded all requests, replies, faults and bo
 Unless its options say otherwise, a run had three lenders, a partner, three coordinators, 12,000 rows, 80 ms links, 12 analysts with long jobs and one short job a second. Each published under load, and ended by
 killing every node and reading every job again. Runs 9001 and 9012 had no other cluster on their six cores. Otherwise up to three clusters shared them, and kept them full, so restarts were slow and fewer faults fell in a run than usual. No run was repeated.
 
-No answer was wrong, and no job, result or log line was lost. One new bug was found, which costs availability. [The verdicts](../docs/verification.md#the-verdicts) rest on these runs, on CI, and on the bugs that other readers found in the same commit.
+No answer was wrong, and no job, result or log line was lost. One new bug was found, which costs availability. [The verdicts](1402-past-verdicts-and-fault-runs.md#the-verdicts) rest on these runs, on CI, and on the bugs that other readers found in the same commit.
 
 The command is the checker's, `promise_check.py PLAN OPTIONS --seed SEED`. It is not part of this repository. A plan with a star was written for this check.
 

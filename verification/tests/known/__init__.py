@@ -1,1 +1,1 @@
-"""The known issues of the README that need a whole cluster. Each test asserts the right behaviour, and fails today."""
+"""The bugs in docs/known-issues.md that need a whole cluster. Each test asserts the right behaviour, and fails today."""

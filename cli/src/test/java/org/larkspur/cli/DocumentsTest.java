@@ -13,8 +13,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.larkspur.cli.main.Larkspur;
+import picocli.CommandLine.Command;
 
-/** Keeps the documents' links, and the names of classes in them, true as the code changes. */
+/** Keeps the documents' links, class names and version true as the code changes, and the manual free of history. */
 class DocumentsTest {
     private static final Path ROOT = Path.of("..");
     private static final Path JOURNAL = ROOT.resolve("journal");
@@ -22,6 +24,13 @@ class DocumentsTest {
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
     private static final Pattern CLASS_NAME = Pattern.compile("`(?:[a-z]+\\.)*((?:[A-Z][a-z0-9]+)+)(?:\\.\\w+)*`");
     private static final Pattern DECLARATION = Pattern.compile("\\b(?:class|record|interface|enum) (\\w+)");
+
+    private static final Pattern METHOD = Pattern.compile("(?ms)^Method:.*?(?=\\n\\n|\\z)");
+    private static final Pattern HISTORY = Pattern.compile(String.join(
+            "|",
+            "`[0-9a-f]{7,12}`",
+            "\\b(?=\\d*[a-f])(?=[a-f]*\\d)(?:[0-9a-f]{7,12}|[0-9a-f]{40})\\b",
+            "(?i:\\b(?:previous|earlier|older|former|first|last|this)\\s+(?:release|commit)s?\\b)"));
 
     /** The pages that walk through the code. The others also name Python's classes and DML's constants. */
     private static final List<String> GUIDES = List.of(
@@ -77,6 +86,29 @@ class DocumentsTest {
                         .map(entry -> entry.getFileName().toString())
                         .filter(entry -> !listed.contains(entry)))
                 .containsExactly("README.md");
+    }
+
+    @Test
+    void theManualNamesNoCommitAndNoOtherRelease() throws IOException {
+        List<Path> manual = new ArrayList<>(pagesIn(ROOT.resolve("docs")));
+        manual.addAll(List.of(ROOT.resolve("README.md"), ROOT.resolve("CONTRIBUTING.md")));
+        List<String> history = new ArrayList<>();
+        for (Path page : manual) {
+            String text = METHOD.matcher(Files.readString(page)).replaceAll("");
+            HISTORY.matcher(text).results().forEach(match -> history.add(page + ": " + match.group()));
+        }
+        assertThat(history).as("what belongs in CHANGELOG.md or the journal").isEmpty();
+    }
+
+    @Test
+    void theChangelogBeginsWithTheVersionThatIsBuilt() throws IOException {
+        String version =
+                matches(Pattern.compile("(?m)^## (\\S+)"), ROOT.resolve("CHANGELOG.md")).getFirst();
+        assertThat(matches(Pattern.compile("(?m)^  <version>(.*)</version>"), ROOT.resolve("pom.xml")))
+                .containsExactly(version);
+        assertThat(matches(Pattern.compile("(?m)^version = \"(.*)\""), ROOT.resolve("python/pyproject.toml")))
+                .containsExactly(version);
+        assertThat(Larkspur.class.getAnnotation(Command.class).version()).containsExactly("Larkspur " + version);
     }
 
     private static boolean resolves(Path page, String link) throws IOException {

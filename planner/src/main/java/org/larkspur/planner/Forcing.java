@@ -43,9 +43,8 @@ public record Forcing(
                 case "rows=fuse", "rows=keep", "rows=recompute" ->
                     rows = Optional.of(MaterializationPolicy.valueOf(option));
                 case "planner=naive" -> naive = true;
-                // Every loop is stepped beside a full perturbed run, but older clients and stored jobs may ask for
-                // these.
-                case "loops=step", "loops=predict", "twin=full" -> {}
+                // The API accepts both, and every loop is stepped.
+                case "loops=step", "loops=predict" -> {}
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,

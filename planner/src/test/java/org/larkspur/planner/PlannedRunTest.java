@@ -1,6 +1,7 @@
 package org.larkspur.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
@@ -125,6 +126,11 @@ class PlannedRunTest {
                         .map(PlanNode.Loop.class::cast)
                         .map(loop -> List.of((long) loop.line(), loop.iterations())))
                 .containsExactly(List.of(2L, 40L));
+    }
+
+    @Test
+    void thePerturbedRunCannotBeForced() {
+        assertThatThrownBy(() -> Forcing.parse(Map.of("twin", "full"))).hasMessageContaining("not an alternative");
     }
 
     @Test

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test that asserts the right behaviour, and fails because of a bug under "Known issues" in the README. The test
+ * Marks a test that asserts the right behaviour, and fails because of a bug listed in docs/known-issues.md. The test
  * runs, and a failed assertion or a timeout is reported as a skip. Whoever fixes the bug removes the mark.
  */
 @Target(ElementType.METHOD)
