@@ -102,8 +102,8 @@ class DocumentsTest {
 
     @Test
     void theChangelogBeginsWithTheVersionThatIsBuilt() throws IOException {
-        String version =
-                matches(Pattern.compile("(?m)^## (\\S+)"), ROOT.resolve("CHANGELOG.md")).getFirst();
+        String version = matches(Pattern.compile("(?m)^## (\\S+)"), ROOT.resolve("CHANGELOG.md"))
+                .getFirst();
         assertThat(matches(Pattern.compile("(?m)^  <version>(.*)</version>"), ROOT.resolve("pom.xml")))
                 .containsExactly(version);
         assertThat(matches(Pattern.compile("(?m)^version = \"(.*)\""), ROOT.resolve("python/pyproject.toml")))

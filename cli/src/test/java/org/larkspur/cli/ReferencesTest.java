@@ -68,17 +68,16 @@ class ReferencesTest {
 
     @Test
     void theMetricsPageListsEveryMetricOfACoordinator() throws IOException {
-        String measure =
-                read(COORDINATOR + "CoordinatorNode.java").split("void measure", 2)[1].split("\n    }", 2)[0];
+        String measure = read(COORDINATOR + "CoordinatorNode.java")
+                .split("void measure", 2)[1]
+                .split("\n    }", 2)[0];
         List<String> metrics =
                 new ArrayList<>(found("\"([\\w.]+)\",", measure, gauge -> exported("coordinator." + gauge.group(1))));
         metrics.addAll(found(
                 "timer\\(\\s*\"larkspur\\.([\\w.]+)\"",
                 sourcesIn(COORDINATOR),
                 timer -> exported(timer.group(1)) + "_seconds"));
-        assertThat(keysUnder("metrics.md", "A coordinator"))
-                .isNotEmpty()
-                .containsExactlyInAnyOrderElementsOf(metrics);
+        assertThat(keysUnder("metrics.md", "A coordinator")).isNotEmpty().containsExactlyInAnyOrderElementsOf(metrics);
     }
 
     @Test
@@ -90,7 +89,8 @@ class ReferencesTest {
                 Function.identity())) {
             String role = process.group(1) + ".";
             metrics.add(exported(role + "ready"));
-            metrics.addAll(found("gauge\\(\\s*\"([\\w.]+)\"", process.group(), gauge -> exported(role + gauge.group(1))));
+            metrics.addAll(
+                    found("gauge\\(\\s*\"([\\w.]+)\"", process.group(), gauge -> exported(role + gauge.group(1))));
         }
         assertThat(keysUnder("metrics.md", "Spark's master and workers"))
                 .isNotEmpty()
@@ -122,7 +122,8 @@ class ReferencesTest {
 
     /** What is written as code in the first column of the section's tables. */
     private static List<String> keysUnder(String page, String heading) throws IOException {
-        String section = read("docs/" + page).split("\n## " + heading + "\n", 2)[1].split("\n## ", 2)[0];
+        String section =
+                read("docs/" + page).split("\n## " + heading + "\n", 2)[1].split("\n## ", 2)[0];
         String firstColumn = String.join(" ", found("(?m)^\\|([^|]*)\\|", section, row -> row.group(1)));
         return found("`([^`]+)`", firstColumn, code -> code.group(1));
     }
