@@ -34,9 +34,9 @@ final class KeptJobs {
     private final Path stateDir;
     private final Retention retention;
 
-    KeptJobs(LedgerConfig config) {
-        stateDir = config.stateDir();
-        retention = config.retention();
+    KeptJobs(Path stateDir, Retention retention) {
+        this.stateDir = stateDir;
+        this.retention = retention;
     }
 
     /** For a ledger that was outvoted. It may have accepted jobs since it gave the others what they lacked. */
@@ -49,7 +49,7 @@ final class KeptJobs {
             throws IOException {
         Map<JobId, Boolean> wholeThere = snapshot.rows().stream()
                 .collect(Collectors.toMap(row -> row.job().id(), JobTable.Row::isWhole));
-        Set<JobId> absent = acceptedIn(log, machine.getLastAppliedTermIndex().getIndex() + 1, wholeThere.keySet());
+        Set<JobId> absent = acceptedIn(unapplied(machine, log), wholeThere.keySet());
         absent.removeAll(wholeThere.keySet());
         JobTable.Image own = machine.table().image();
         for (JobTable.Row row : own.rows()) {
@@ -61,6 +61,23 @@ final class KeptJobs {
         if (!absent.isEmpty()) {
             keep(absent::contains, Optional.of(lastEntry));
         }
+    }
+
+    /** The jobs whose results may be in the log that has yet to be applied, or are in a batch. */
+    Set<JobId> outsideTheTable(LedgerMachine machine, RaftLog log) throws IOException {
+        Set<JobId> jobs = new HashSet<>();
+        for (Command command : unapplied(machine, log)) {
+            if (command instanceof Command.Accept accept) {
+                jobs.add(accept.job());
+            }
+        }
+        for (Path batch : LedgerFolder.list(stateDir, BATCH)) {
+            Path folder = new LedgerFolder(batch).snapshot();
+            Snapshots.readImage(folder, dueAt(folder)).rows().stream()
+                    .filter(JobTable.Row::isWhole)
+                    .forEach(row -> jobs.add(row.job().id()));
+        }
+        return jobs;
     }
 
     /** A batch stays on the disk, and is offered again, until all that the ledger lacks of it has been committed. */
@@ -77,7 +94,7 @@ final class KeptJobs {
     private void offer(Path batch, LedgerMachine machine, ResultTransfer results) throws InterruptedException {
         Path folder = new LedgerFolder(batch).snapshot();
         try {
-            TermIndex due = Snapshots.newestIn(folder).orElseThrow(() -> new IOException("it has no image"));
+            TermIndex due = dueAt(folder);
             if (machine.getLastAppliedTermIndex().compareTo(due) < 0) {
                 return;
             }
@@ -96,6 +113,10 @@ final class KeptJobs {
         } catch (IOException e) {
             LOG.warn("the jobs in {} cannot yet be given to the others: {}", batch, e.getMessage());
         }
+    }
+
+    private static TermIndex dueAt(Path folder) throws IOException {
+        return Snapshots.newestIn(folder).orElseThrow(() -> new IOException(folder + " has no image"));
     }
 
     /** @param due by default the last entry of this ledger */
@@ -131,17 +152,10 @@ final class KeptJobs {
      * A coordinator that has just started does not know how much of its log was committed. But a job was, and all before
      * it, if a leader went on to start or to fail it, or if the snapshot has it.
      */
-    private static Set<JobId> acceptedIn(RaftLog log, long from, Set<JobId> inSnapshot) throws IOException {
+    private static Set<JobId> acceptedIn(List<Command> commands, Set<JobId> inSnapshot) {
         Set<JobId> committed = new HashSet<>();
         List<JobId> inDoubt = new ArrayList<>();
-        for (long index = from; index < log.getNextIndex(); index++) {
-            LogEntryProto logged = log.get(index);
-            if (logged == null || !logged.hasStateMachineLogEntry()) {
-                continue;
-            }
-            Command command = LedgerEntry.decode(
-                            logged.getStateMachineLogEntry().getLogData())
-                    .command();
+        for (Command command : commands) {
             if (command instanceof Command.Accept accept) {
                 inDoubt.add(accept.job());
             }
@@ -155,5 +169,24 @@ final class KeptJobs {
             inDoubt.subList(0, proven).clear();
         }
         return committed;
+    }
+
+    /** Only those that accept, start or fail a job. */
+    private static List<Command> unapplied(LedgerMachine machine, RaftLog log) throws IOException {
+        List<Command> commands = new ArrayList<>();
+        for (long index = machine.getLastAppliedTermIndex().getIndex() + 1; index < log.getNextIndex(); index++) {
+            LogEntryProto logged = log.get(index);
+            if (logged != null && logged.hasStateMachineLogEntry()) {
+                Command command = LedgerEntry.decode(
+                                logged.getStateMachineLogEntry().getLogData())
+                        .command();
+                if (command instanceof Command.Accept
+                        || command instanceof Command.Start
+                        || command instanceof Command.Fail) {
+                    commands.add(command);
+                }
+            }
+        }
+        return commands;
     }
 }

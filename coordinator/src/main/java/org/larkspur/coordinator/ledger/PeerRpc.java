@@ -27,6 +27,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
@@ -44,6 +45,7 @@ final class PeerRpc implements RaftServerRpc {
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
     private final ResultTransfer results;
+    private final KeptJobs kept;
     private final SiteLists siteLists;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
@@ -62,6 +64,7 @@ final class PeerRpc implements RaftServerRpc {
             KeptJobs kept,
             SiteLists siteLists,
             BooleanSupplier silent) {
+        this.kept = kept;
         this.siteLists = siteLists;
         this.results = results;
         this.silent = silent;
@@ -135,7 +138,7 @@ final class PeerRpc implements RaftServerRpc {
             case DIGEST -> StateComparison.answer(machine, recoveryGuard.isOver() && !silent.getAsBoolean());
             case OFFER -> results.answerOffers(request);
             case RESTORE -> results.answerRestore(request);
-            case UNKNOWN -> results.answerUnknown(request);
+            case UNKNOWN -> inTurn(() -> answerUnknown(request));
             case SITES -> siteLists.answer();
         };
         if (call != PeerCall.KEEP_ALIVE) {
@@ -157,6 +160,12 @@ final class PeerRpc implements RaftServerRpc {
         } finally {
             turn.unlock();
         }
+    }
+
+    /** In its turn, so that no snapshot moves a job from the table to the kept ones between the two looks. */
+    private byte[] answerUnknown(byte[] request) throws IOException {
+        RaftLog log = server.getDivision(machine.getGroupId()).getRaftLog();
+        return results.answerUnknown(request, kept.outsideTheTable(machine, log));
     }
 
     private PeerReport reportFor(String asker) throws IOException {

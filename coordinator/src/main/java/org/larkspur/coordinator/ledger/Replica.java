@@ -75,7 +75,7 @@ final class Replica implements Closeable {
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
         folder = LedgerFolder.in(config.stateDir());
-        kept = new KeptJobs(config);
+        kept = new KeptJobs(config.stateDir(), config.retention());
         PrivateFolder.forOwner(config.stateDir());
         PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());

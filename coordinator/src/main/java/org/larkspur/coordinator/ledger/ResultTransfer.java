@@ -7,14 +7,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.larkspur.algebra.id.JobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,9 +80,10 @@ final class ResultTransfer {
      */
     void giveBack(List<JobTable.Row> rows, PackFiles packs) throws IOException, InterruptedException {
         Pieces pieces = (_, extent) -> packs.read(extent);
+        boolean allRead = true;
         for (JobTable.Row row : rows) {
             if (row.isWhole() && machine.table().lacks(row.job())) {
-                restore(row, row.job(), pieces);
+                allRead &= restore(row, row.job(), pieces);
             }
         }
         for (JobTable.Row row : rows) {
@@ -95,6 +97,9 @@ final class ResultTransfer {
                     commit(new LedgerEntry(0, new Command.GiveUp(failed, failed.endedAt()), Map.of()));
                 }
             }
+        }
+        if (!allRead) {
+            throw new IOException("a result cannot be read, and this may be its only copy");
         }
     }
 
@@ -121,9 +126,16 @@ final class ResultTransfer {
         }
     }
 
-    /** Answers with those of a peer's jobs that this ledger has no trace of. */
-    byte[] answerUnknown(byte[] request) throws IOException {
-        return select(request, job -> machine.table().row(job.id()).isEmpty());
+    /**
+     * Answers with those of a peer's jobs that this ledger has no trace of. The peer will fail them, so it must ask again
+     * while one of them may yet turn up here with its result.
+     */
+    byte[] answerUnknown(byte[] request, Set<JobId> outsideTheTable) throws IOException {
+        Predicate<Job> isUnknown = job -> machine.table().row(job.id()).isEmpty();
+        if (jobsIn(request).stream().filter(isUnknown).map(Job::id).anyMatch(outsideTheTable::contains)) {
+            throw new IOException("it is too early to tell whether this coordinator has these jobs");
+        }
+        return select(request, isUnknown);
     }
 
     /** Answers with those of a peer's offers that this ledger lacks. */
@@ -149,14 +161,16 @@ final class ResultTransfer {
     }
 
     private static List<Job> ask(PeerClient peer, PeerCall call, List<Job> jobs) throws IOException {
-        byte[] reply = peer.call(call, LedgerEntry.JSON.writeValueAsBytes(jobs));
-        return List.of(LedgerEntry.JSON.readValue(reply, Job[].class));
+        return jobsIn(peer.call(call, LedgerEntry.JSON.writeValueAsBytes(jobs)));
+    }
+
+    private static List<Job> jobsIn(byte[] message) throws IOException {
+        return List.of(LedgerEntry.JSON.readValue(message, Job[].class));
     }
 
     private static byte[] select(byte[] request, Predicate<Job> wanted) throws IOException {
-        return LedgerEntry.JSON.writeValueAsBytes(Stream.of(LedgerEntry.JSON.readValue(request, Job[].class))
-                .filter(wanted)
-                .toList());
+        return LedgerEntry.JSON.writeValueAsBytes(
+                jobsIn(request).stream().filter(wanted).toList());
     }
 
     private static void awaitApplied(PeerClient peer, List<Job> given) throws IOException, InterruptedException {

@@ -81,7 +81,7 @@ final class StartupCheck {
         StoredLedger stored;
         try {
             if (Files.exists(folder.outvoted())) {
-                new KeptJobs(config).keepAll();
+                new KeptJobs(config.stateDir(), config.retention()).keepAll();
                 throw new DamagedLedger("its jobs differ from those on which the other coordinators agree");
             }
             stored = StoredLedger.read(folder, true);

@@ -121,6 +121,19 @@ class FailoverTest {
     }
 
     @Test
+    void anAttemptThatFailsOrIsCancelledIsClosedAtTheSites() {
+        String failed = first.ada().submit("{'script': 'stop'}");
+        String cancelled = first.ada().submit("{'script': 'hold'}");
+        await().until(() -> cluster.engine.started.size() == 2);
+
+        first.ada().delete("/v1/jobs/" + cancelled);
+
+        await().untilAsserted(() -> assertThat(cluster.engine.closed)
+                .map(attempt -> attempt.job().name())
+                .containsExactlyInAnyOrder(failed, cancelled));
+    }
+
+    @Test
     void aCoordinatorOfAnotherVersionIsTurnedAwayAndNamedInTheHealth() throws IOException {
         String peer = cluster.others(first).getFirst().name;
         cluster.others(first).getFirst().stop();

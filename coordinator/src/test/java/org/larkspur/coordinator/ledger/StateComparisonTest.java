@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +33,8 @@ import org.larkspur.coordinator.jobs.JobLimits;
 
 @Execution(ExecutionMode.CONCURRENT)
 class StateComparisonTest {
+    private static final Retention SHORT_LOG = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 16);
+
     @TempDir
     Path folder;
 
@@ -187,8 +190,7 @@ class StateComparisonTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theJobsThatOnlyALedgerFarBehindStillHasAreKept(boolean inItsSnapshot) throws IOException {
-        Retention shortLog = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 16);
-        try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, shortLog)) {
+        try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, SHORT_LOG)) {
             Node sound = cluster.nodes.getFirst();
             List<Node> fed = cluster.others(sound);
             JobId held = new JobId(cluster.leader().ada().submit("{'script': 'hold'}"));
@@ -201,13 +203,7 @@ class StateComparisonTest {
             for (Node node : fed) {
                 node.start();
             }
-            long end = logOf(cluster.leader()).getNextIndex();
-            BooleanSupplier isCut =
-                    () -> fed.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
-            for (int job = 0; job < 100 && !isCut.getAsBoolean(); job++) {
-                cluster.leader().ada().complete(job, 2500);
-            }
-            await().atMost(Coordinators.PATIENCE).until(isCut::getAsBoolean);
+            outgrowTheLog(cluster, fed);
             Node leader = cluster.leader();
             Node down = fed.get(1 - fed.indexOf(leader));
             down.stop();
@@ -224,6 +220,56 @@ class StateComparisonTest {
                 node.ada().assertDrawn(id, 1, 10);
             }
             await().until(() -> LedgerFolder.list(sound.stateDir, "kept-jobs").isEmpty());
+        }
+    }
+
+    /** Another coordinator, which kept the job from before it ended, would fail it on such an answer. */
+    @Test
+    void aJobIsNotCalledUnknownWhileItsResultIsInTheLogOrKept() throws IOException, InterruptedException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node node = cluster.nodes.getFirst();
+            Job job = stopAfterAJob(cluster, node);
+
+            node.start();
+            assertThatIOException().as("in the log").isThrownBy(() -> unknownTo(node, job));
+
+            node.stop();
+            Files.createFile(LedgerFolder.in(node.stateDir).outvoted());
+            node.start();
+            assertThatIOException().as("kept").isThrownBy(() -> unknownTo(node, job));
+
+            Job other = new Job(new JobId("other"), job.analyst(), null, 1, 1, 2, null, 0);
+            assertThat(unknownTo(node, other)).containsExactly(other);
+        }
+    }
+
+    @Test
+    void aKeptResultThatCannotBeReadJustNowIsNotThrownAway() throws IOException, InterruptedException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node odd = cluster.nodes.getFirst();
+            String id = cluster.leader().ada().complete(1, 10);
+            await().until(() -> cluster.nodes.stream().allMatch(node -> hasResult(node, id)));
+            stopWithRows(cluster, cluster.nodes, (node, row) -> Optional.of(row).filter(_ -> node == odd));
+            Files.createFile(LedgerFolder.in(odd.stateDir).outvoted());
+            odd.start();
+            Path batch = LedgerFolder.list(odd.stateDir, "kept-jobs").getFirst();
+            Path pack = LedgerFolder.list(new LedgerFolder(batch).snapshot(), "pack-")
+                    .getFirst();
+            Path away = Files.move(pack, folder.resolve("away"));
+            for (Node node : cluster.others(odd)) {
+                node.start();
+            }
+            String later = cluster.leader().ada().complete(2, 10);
+            await().until(() -> hasResult(odd, later));
+
+            LedgerMachine machine = odd.ledger.replica().machine();
+            new KeptJobs(odd.stateDir, Retention.STANDARD).offer(machine, new ResultTransfer(machine, List.of(), null));
+
+            assertThat(batch).exists();
+            Files.move(away, pack);
+            Node leader = cluster.leader();
+            await().until(() -> leader.ledger.pieces(new JobId(id), Document.REPORT) > 0);
+            leader.ada().assertDrawn(id, 1, 10);
         }
     }
 
@@ -250,6 +296,35 @@ class StateComparisonTest {
                         .contains(earlier);
             }
         }
+    }
+
+    private static void outgrowTheLog(Coordinators cluster, List<Node> running) {
+        long end = logOf(cluster.leader()).getNextIndex();
+        BooleanSupplier isCut =
+                () -> running.stream().allMatch(node -> logOf(node).getStartIndex() > end + 1);
+        for (int job = 0; job < 100 && !isCut.getAsBoolean(); job++) {
+            cluster.leader().ada().complete(job, 2500);
+        }
+        await().atMost(Coordinators.PATIENCE).until(isCut::getAsBoolean);
+    }
+
+    private static Job stopAfterAJob(Coordinators cluster, Node witness) throws IOException {
+        String id = cluster.leader().ada().complete(1, 10);
+        await().until(() -> hasResult(witness, id));
+        Job job = witness.ledger.job(new JobId(id)).orElseThrow();
+        for (Node node : cluster.nodes) {
+            node.stop();
+        }
+        return job;
+    }
+
+    private static Job[] unknownTo(Node node, Job job) throws IOException, InterruptedException {
+        byte[] reply = rpcOf(node).respond(PeerCall.UNKNOWN, LedgerEntry.JSON.writeValueAsBytes(List.of(job)));
+        return LedgerEntry.JSON.readValue(reply, Job[].class);
+    }
+
+    private static PeerRpc rpcOf(Node node) {
+        return (PeerRpc) node.ledger.replica().machine().getServer().join().getServerRpc();
     }
 
     private static RaftLog logOf(Node node) {
@@ -327,9 +402,7 @@ class StateComparisonTest {
     }
 
     private static byte[] digestGivenBy(Node node) throws IOException, InterruptedException {
-        PeerRpc rpc =
-                (PeerRpc) node.ledger.replica().machine().getServer().join().getServerRpc();
-        return rpc.respond(PeerCall.DIGEST, new byte[0]);
+        return rpcOf(node).respond(PeerCall.DIGEST, new byte[0]);
     }
 
     private static boolean hasResult(Node node, String id) {
