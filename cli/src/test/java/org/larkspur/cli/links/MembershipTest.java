@@ -120,6 +120,40 @@ class MembershipTest {
 
         leadWith(6, Map.of(FIRST, withoutLender2, THIRD, all));
         assertThat(opened("still-removed").versions()).containsOnlyKeys(world.lender1.id);
+
+        leadWith(7, Map.of(FIRST, all, SECOND, withoutLender2));
+        assertThat(opened("still-listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+    }
+
+    /** @param hasListing false if it had been removed before there were any */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteThatFormat3DidWithoutLeavesOnceAMajorityAnswersWithoutIt(boolean hasListing) throws Exception {
+        world.started().advance(3);
+        storeListing(world.lender1.id, true);
+        if (hasListing) {
+            storeListing(world.lender2.id, false);
+        }
+
+        leadWith(2, Map.of(FIRST, withoutLender2));
+        assertWaits("alone");
+
+        leadWith(3, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+        assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteOfFormat3IsNeededIfThatListedItOrACoordinatorHasSince(boolean listed) throws Exception {
+        world.started().advance(3);
+        storeListing(world.lender2.id, listed);
+        if (!listed) {
+            world.review(FIRST, Map.of(FIRST, withoutLender2, THIRD, all));
+        }
+
+        leadWith(2, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+
+        assertWaits("job");
     }
 
     @Test
@@ -326,6 +360,12 @@ class MembershipTest {
         world.review(FIRST, lists);
         world.restart(FIRST, lists.get(FIRST));
         world.hub().lead(term);
+    }
+
+    /** As format 3 has it: whether the site is listed, and since when. */
+    private void storeListing(SiteId site, boolean listed) {
+        byte[] listing = {(byte) (listed ? 1 : 0), 0, 0, 0, 0, 0, 0, 0, 1};
+        world.register.put("federation/listing/" + site, listing).join();
     }
 
     private void assertWaits(String job) {

@@ -19,6 +19,8 @@ import org.larkspur.algebra.id.SiteId;
  */
 public final class SiteMembership {
     private static final String ENTRY = LeaderHandoff.PREFIX + "membership/";
+    /** Of format 3, which needed a site only if the first byte here is not zero. */
+    private static final String OLD_LISTING = LeaderHandoff.PREFIX + "listing/";
 
     /**
      * @param entries to be committed, by their keys
@@ -28,12 +30,16 @@ public final class SiteMembership {
 
     private final Set<SiteId> announced;
     private final Map<SiteId, Set<String>> listedBy = new HashMap<>();
+    /** Jobs did without these under format 3, perhaps wrongly. They count as dropped by every coordinator that lacks them. */
+    private final Set<SiteId> dropped;
 
     /** Reads the register once. */
     public SiteMembership(SiteRegister register) {
         announced = bySite(register, LeaderHandoff.ANNOUNCEMENT).keySet();
         announced.forEach(site -> listedBy.put(site, Set.of()));
+        dropped = droppedUnderFormat3(register);
         bySite(register, ENTRY).forEach((site, entry) -> {
+            dropped.remove(site);
             if (entry.length == 0) {
                 listedBy.remove(site);
             } else {
@@ -62,8 +68,10 @@ public final class SiteMembership {
             Set<String> listing = new TreeSet<>(lists.keySet());
             listing.removeIf(coordinator -> !lists.get(coordinator).contains(site));
             if (listing.isEmpty()) {
-                long dropped = before.stream().filter(lists::containsKey).count();
-                if (lists.size() == coordinators || 2 * dropped > coordinators) {
+                long droppers = dropped.contains(site)
+                        ? lists.size()
+                        : before.stream().filter(lists::containsKey).count();
+                if (lists.size() == coordinators || 2 * droppers > coordinators) {
                     entries.put(ENTRY + site, new byte[0]);
                     leaving.add(site);
                 }
@@ -73,6 +81,13 @@ public final class SiteMembership {
             }
         }
         return new Change(entries, leaving);
+    }
+
+    private Set<SiteId> droppedUnderFormat3(SiteRegister register) {
+        Map<SiteId, byte[]> listings = bySite(register, OLD_LISTING);
+        Set<SiteId> sites = new HashSet<>(listings.isEmpty() ? Set.of() : announced);
+        sites.removeIf(site -> listings.containsKey(site) && listings.get(site)[0] != 0);
+        return sites;
     }
 
     private static Map<SiteId, byte[]> bySite(SiteRegister register, String prefix) {
