@@ -29,6 +29,7 @@ The history in `mark_dir/sites.json`, the dates and the clocks are gone.
 
 **Older ledgers** need no migration. A site that has announced and has no entry is a member that nobody has listed, so it leaves as soon as all coordinators answer without it.
 The removals that format 3 stored are ignored on purpose, since the faulty dates chose them. So jobs on a long-removed site's datasets wait until the last coordinator is upgraded.
+[1433](1433-a-removal-made-before-the-upgrade.md) shortens that wait.
 
 **What it cannot do.** A file that is put back is the same bytes as a file that is edited. Old files at every coordinator that runs, and so a lone coordinator's one file, remove a site.
 Counting only edits that a running coordinator sees would break the removal at a stopped one, which works today.

@@ -17,6 +17,7 @@ Each of those follows only a commit.
 that was down for a day would bring a day's jobs back. Those that an earlier release forgot by count or size may come back, which does no harm.
 
 **An unfinished job** comes back as failed, and only if every coordinator says that it has never heard of it. With one wrong ledger as the leader, the third may hold its result, and two failures would outvote that.
+That answer was at first given too early ([1434](1434-unknown-too-early.md)).
 One that was never started gives up its request id, so that a retry of a submission that got no answer runs.
 
 **What remains.** A job that was acknowledged and never started, at the very end of the log of the one right ledger, is the same bytes as a submission that was never committed. It is not brought back.
