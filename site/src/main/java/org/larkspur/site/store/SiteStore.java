@@ -158,6 +158,11 @@ public final class SiteStore implements AutoCloseable {
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
+            for (Part served : versions.publications().getLast().parts()) {
+                if (delivered.contains(served.dataset())) {
+                    archive.requireSchema(served, folder);
+                }
+            }
             List<DatasetChange> changes = publish(importer -> importer.next(folder), drops);
             return Published.of(current().version(), changes, delivered, strays);
         } finally {
@@ -235,7 +240,10 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void publishFirst(Delivery delivery) throws IOException {
-        unlisted = directory.footers();
+        // A table whose fingerprints are in the new archive was imported by a start that was killed.
+        unlisted = directory.footers().stream()
+                .filter(footer -> Files.notExists(archive.fingerprints(footer.id())))
+                .toList();
         UnlistedTables earlier = new UnlistedTables(settings.folder(), unlisted);
         publish(
                 _ -> {
@@ -267,6 +275,7 @@ public final class SiteStore implements AutoCloseable {
             delivered.forEach(part -> parts.put(part.dataset(), part));
             Publication next = Publication.of(parts.values(), settings.siteSecret());
             if (last.isPresent()) {
+                restorer.requireFingerprints(versions.parts(), next);
                 new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last.get(), next);
             }
             new CatalogLimit(settings.site(), directory).check(next);

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -49,6 +51,22 @@ record TableCopy(Path path, Footer footer) implements RowSource {
         }
     }
 
+    /** Whether that file of fingerprints has a row for each of the table's, and those of these blocks are right. */
+    boolean gives(Path fingerprints, int from, int to) {
+        try (FileChannel file = FileChannel.open(fingerprints)) {
+            file.position((long) from * Table.BLOCK_ROWS * Fingerprints.ROW_BYTES);
+            DataInputStream kept = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file)));
+            send(from, to, (key, row, first) -> {
+                if (kept.readLong() != key || kept.readLong() != Fingerprints.hash(row, first, row.length)) {
+                    throw new IOException(fingerprints + " is damaged");
+                }
+            });
+            return file.size() == footer.rows() * Fingerprints.ROW_BYTES;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     @Override
     public List<String> columns() {
         return schema().names();
@@ -67,10 +85,14 @@ record TableCopy(Path path, Footer footer) implements RowSource {
     /** Nothing is checked here: the name of the table that these rows give is a hash of them all. */
     @Override
     public void sendTo(Sink sink) throws IOException {
+        send(0, blocks(), sink);
+    }
+
+    private void send(int from, int to, Sink sink) throws IOException {
         int width = schema().size();
         double[] row = new double[width];
         try (FileChannel file = FileChannel.open(path)) {
-            for (int block = 0; block < blocks(); block++) {
+            for (int block = from; block < to; block++) {
                 long first = (long) block * Table.BLOCK_ROWS;
                 int rows = footer.rowsIn(block);
                 ByteBuffer keys = read(file, footer.keysStart() + first * Long.BYTES, rows * Long.BYTES);

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The files of one table while it is being written. Nothing reads them until they are moved into place. */
@@ -14,6 +16,12 @@ record TableDraft(Path stem) {
 
     Path scratch() {
         return with(".runs");
+    }
+
+    /** Deletes what was not moved into place. */
+    void delete() throws IOException {
+        Files.deleteIfExists(table());
+        Files.deleteIfExists(fingerprints());
     }
 
     private Path with(String suffix) {

@@ -41,6 +41,30 @@ final class TableRestorer {
         }
     }
 
+    /** Rule 7 and the count of dropped rows believe the fingerprints of the tables that the next version replaces. */
+    void requireFingerprints(List<Part> served, Publication next) throws IOException {
+        for (Part part : served) {
+            if (next.parts().stream().noneMatch(kept -> kept.table().equals(part.table()))
+                    && TableCopy.at(directory.pathOf(part.table()), part.table())
+                            .filter(table -> table.gives(archive.fingerprints(part.table()), 0, table.blocks()))
+                            .isEmpty()) {
+                mendFingerprints(part);
+            }
+        }
+    }
+
+    private void mendFingerprints(Part part) throws IOException {
+        if (!rewrite(part)) {
+            throw noSoundCopy(part);
+        }
+        LOG.warn("{} did not match its table, and has been written again", archive.fingerprints(part.table()));
+    }
+
+    private static ImportException noSoundCopy(Part part) {
+        return new ImportException(
+                "dataset '%s' has no sound copy in state_dir or in mark_dir".formatted(part.dataset()));
+    }
+
     /** The disk may have no room for a table beside its damaged self. One without a sound copy is left alone. */
     void makeRoom(TableId table) throws IOException {
         Optional<Path> damaged = directory.damaged(table);
@@ -60,15 +84,12 @@ final class TableRestorer {
      */
     void restore(Publication publication, Optional<Path> spares) throws IOException {
         for (Part part : publication.parts()) {
-            if (!isWhole(part)
-                    && !rewrite(part, archive.copyOf(part.table()))
-                    && !rewrite(part, directory.pathOf(part.table()))) {
+            if (!isWhole(part) && !rewrite(part)) {
                 if (spares.isPresent()) {
                     importer.salvage(spares.get(), part);
                 }
                 if (!isWhole(part)) {
-                    throw new ImportException(
-                            "dataset '%s' has no sound copy in state_dir or in mark_dir".formatted(part.dataset()));
+                    throw noSoundCopy(part);
                 }
                 mendCopy(part);
             } else if (copyOf(part).isEmpty()) {
@@ -77,7 +98,7 @@ final class TableRestorer {
         }
     }
 
-    /** Checks about that many bytes of the archive's copies, going on from the last call, and mends what it finds. */
+    /** Checks about that many bytes of the archive's copies, and their fingerprints, going on from the last call, and mends what it finds. */
     void scrubCopies(List<Part> parts, long budget) {
         List<Part> copied = parts.stream().filter(Part::needsCopy).toList();
         long left = budget;
@@ -99,6 +120,12 @@ final class TableRestorer {
         int to = from + (int) Math.min(blocks - from, Math.ceilDiv(budget, blockBytes));
         if (copy.isEmpty() || !copy.get().matches(from, to)) {
             mendCopy(part);
+        } else if (!copy.get().gives(archive.fingerprints(part.table()), from, to)) {
+            try {
+                mendFingerprints(part);
+            } catch (IOException e) {
+                LOG.error("The fingerprints of '{}' are damaged for now: {}", part.dataset(), e.toString());
+            }
         }
         halfScrubbed = to < blocks ? copy : Optional.empty();
         blockToScrub = to < blocks ? to : 0;
@@ -129,6 +156,10 @@ final class TableRestorer {
         return directory.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()));
     }
 
+    private boolean rewrite(Part part) throws IOException {
+        return rewrite(part, archive.copyOf(part.table())) || rewrite(part, directory.pathOf(part.table()));
+    }
+
     /** Writing the rows again, where a copy of the file might do, gives the fingerprints too, and follows a new secret. */
     private boolean rewrite(Part part, Path file) throws IOException {
         Optional<TableCopy> copy = TableCopy.at(file, part.table());
@@ -136,10 +167,14 @@ final class TableRestorer {
             return false;
         }
         TableDraft draft = importer.draftOf(part.dataset());
-        boolean same = TableWriter.write(copy.get(), draft, keySecret).equals(part.table());
-        if (same) {
-            importer.install(draft, part);
+        try {
+            boolean same = TableWriter.write(copy.get(), draft, keySecret).equals(part.table());
+            if (same) {
+                importer.install(draft, part);
+            }
+            return same;
+        } finally {
+            draft.delete();
         }
-        return same;
     }
 }

@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SchemaFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -155,6 +157,21 @@ public final class VersionArchive {
         return files.resolve(name + ".schema");
     }
 
+    /** A schema holds for the dataset's next file too. Without it, the columns that it skips would be served. */
+    void requireSchema(Publication.Part served, Path folder) throws IOException {
+        Path kept = schema(served.schema());
+        if (!served.needsCopy()
+                || (Files.exists(kept) && Sha256.hex(Files.readAllBytes(kept)).equals(served.schema()))) {
+            return;
+        }
+        if (!SchemaFile.isIn(folder, served.dataset().name())) {
+            throw new ImportException(
+                    "the site's record of how to read '%1$s' is lost or damaged. Put %1$s.schema.json in the folder, with the dataset's other .json files. If it has no schema, write {} in that file"
+                            .formatted(served.dataset()));
+        }
+        Files.deleteIfExists(kept);
+    }
+
     /** Whether the table has a copy here, of which every block passes its checksums. */
     public boolean holds(TableId table) {
         return TableCopy.isSound(copyOf(table), table);
@@ -164,15 +181,21 @@ public final class VersionArchive {
         return files.resolve(table.hex() + ".table");
     }
 
-    /** Returns once the copy is on disk, and has been read back. */
+    /** Returns once the copy is on disk. It is read back before it replaces another, since the original may have rotted. */
     void keepCopy(TableId table, Path original) throws IOException {
         // A copy that filled the disk would stop the site's other writes there, if only for a moment.
         if (Files.getFileStore(files).getUsableSpace() < Files.size(original)) {
             throw new IOException("%s has no room for a table of %d bytes".formatted(files, Files.size(original)));
         }
-        Durable.copy(original, copyOf(table));
-        if (!holds(table)) {
-            throw new IOException(copyOf(table) + " did not read back as it was written");
+        Path draft = files.resolve("." + copyOf(table).getFileName() + ".draft");
+        try {
+            Files.copy(original, draft, StandardCopyOption.REPLACE_EXISTING);
+            if (!TableCopy.isSound(draft, table)) {
+                throw new IOException("a copy of " + original + " did not read back as it was written");
+            }
+            Durable.move(draft, copyOf(table));
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 
@@ -188,8 +211,7 @@ public final class VersionArchive {
             Durable.move(draft.table(), copyOf(table));
             return true;
         } finally {
-            Files.deleteIfExists(draft.table());
-            Files.deleteIfExists(draft.fingerprints());
+            draft.delete();
         }
     }
 

@@ -141,9 +141,9 @@ class StoreMigrationTest {
             assertThat(store.current().version()).isEqualTo(versions().getLast());
             Table now = store.current().tables().get(LOANS);
             assertThat(now.rows()).isEqualTo(200);
-            assertThat(now.holding().meanKeyRest())
-                    .as("formats 1 and 2 did not store it")
-                    .isNotZero();
+            assertThat((long) now.holding().meanKey() + now.holding().meanKeyRest())
+                    .as("formats 1 and 2 did not store the rest")
+                    .isEqualTo(9_000_000_000_000_000_256L);
 
             Table before = store.pin(versions().getFirst())
                     .orElseThrow()

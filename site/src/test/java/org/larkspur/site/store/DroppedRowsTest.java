@@ -80,6 +80,19 @@ class DroppedRowsTest {
         open(old).close();
     }
 
+    @Test
+    void aTableThatAKilledStartLeftDoesNotVouchForItsOwnExport() throws IOException {
+        Disks disks = new Disks(root);
+        open(loans("key,a", 0, 1000, "1")).close();
+        OrphanedFiles.delete(disks.marks(), Set.of());
+        Path old = loans("key,a", 0, 800, "1");
+        Secret secret = disks.settings(Duration.ZERO).keyDigestSecret();
+        try (TableDirectory directory = new TableDirectory(disks.state(), secret)) {
+            new TableImporter(directory, new VersionArchive(disks.marks()), secret).first(old);
+        }
+        assertThatThrownBy(() -> open(old)).hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
+    }
+
     private SiteStore open(Path folder) throws IOException {
         return SiteStore.open(new Disks(root).settings(Duration.ZERO), folder);
     }
