@@ -21,4 +21,4 @@ The last needs no new format, and mends as well as finds.
 
 **Still open.** The fingerprints of a table that is no longer served have nothing to be compared with. Damage there weakens rule 7 against that one table. They are known to be sound on the day that it is replaced.
 
-**Tests.** `RecoveryTest` and `DroppedRowsTest`.
+**Tests.** `DamagedArchiveTest` and `DroppedRowsTest`.

@@ -158,11 +158,7 @@ public final class SiteStore implements AutoCloseable {
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
-            for (Part served : versions.publications().getLast().parts()) {
-                if (delivered.contains(served.dataset())) {
-                    archive.requireSchema(served, folder);
-                }
-            }
+            archive.requireSchemas(versions.publications().getLast(), delivered, folder);
             List<DatasetChange> changes = publish(importer -> importer.next(folder), drops);
             return Published.of(current().version(), changes, delivered, strays);
         } finally {
@@ -240,22 +236,9 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void publishFirst(Delivery delivery) throws IOException {
-        // A table whose fingerprints are in the new archive was imported by a start that was killed.
-        unlisted = directory.footers().stream()
-                .filter(footer -> Files.notExists(archive.fingerprints(footer.id())))
-                .toList();
-        UnlistedTables earlier = new UnlistedTables(settings.folder(), unlisted);
-        publish(
-                _ -> {
-                    List<Part> parts = delivery.to(importer);
-                    for (Part part : parts) {
-                        earlier.requireMostRowsKept(
-                                part.dataset(),
-                                directory.find(part.table()).orElseThrow().footer());
-                    }
-                    return parts;
-                },
-                DroppedRows.ALLOW);
+        UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive);
+        unlisted = earlier.footers();
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
     }
 
     private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -12,7 +14,26 @@ import org.larkspur.site.source.ImportException;
  * the only sign that this folder has an old or partial export. A table does not name its dataset, so columns are matched.
  */
 record UnlistedTables(Path folder, List<Footer> footers) {
-    void requireMostRowsKept(DatasetName dataset, Footer fresh) throws ImportException {
+    /** A table whose fingerprints are in the new archive was imported by a start that was killed, and proves nothing. */
+    static UnlistedTables in(Path folder, TableDirectory directory, VersionArchive archive) throws IOException {
+        return new UnlistedTables(
+                folder,
+                directory.footers().stream()
+                        .filter(footer -> Files.notExists(archive.fingerprints(footer.id())))
+                        .toList());
+    }
+
+    /** @return the same parts */
+    List<Publication.Part> requireMostRowsKept(List<Publication.Part> parts, TableDirectory directory)
+            throws ImportException {
+        for (Publication.Part part : parts) {
+            requireMostRowsKept(
+                    part.dataset(), directory.find(part.table()).orElseThrow().footer());
+        }
+        return parts;
+    }
+
+    private void requireMostRowsKept(DatasetName dataset, Footer fresh) throws ImportException {
         Set<String> columns = Set.copyOf(fresh.schema().names());
         long before = footers.stream()
                 .filter(old -> Set.copyOf(old.schema().names()).equals(columns))

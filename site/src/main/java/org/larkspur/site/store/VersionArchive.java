@@ -158,7 +158,15 @@ public final class VersionArchive {
     }
 
     /** A schema holds for the dataset's next file too. Without it, the columns that it skips would be served. */
-    void requireSchema(Publication.Part served, Path folder) throws IOException {
+    void requireSchemas(Publication served, Set<DatasetName> delivered, Path folder) throws IOException {
+        for (Publication.Part part : served.parts()) {
+            if (delivered.contains(part.dataset())) {
+                requireSchema(part, folder);
+            }
+        }
+    }
+
+    private void requireSchema(Publication.Part served, Path folder) throws IOException {
         Path kept = schema(served.schema());
         if (!served.needsCopy()
                 || (Files.exists(kept) && Sha256.hex(Files.readAllBytes(kept)).equals(served.schema()))) {

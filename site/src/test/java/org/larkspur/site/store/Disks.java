@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,5 +77,15 @@ record Disks(Path root) {
 
     static double firstCell(Snapshot snapshot, String dataset) {
         return snapshot.tables().get(new DatasetName(dataset)).block(0).get(ValueLayout.JAVA_DOUBLE, 0);
+    }
+
+    static void flip(Path path, int offset) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            long position = Math.floorMod(offset, file.length());
+            file.seek(position);
+            int value = file.read();
+            file.seek(position);
+            file.write(value ^ 1);
+        }
     }
 }

@@ -3,9 +3,9 @@ package org.larkspur.site.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Disks.firstCell;
+import static org.larkspur.site.store.Disks.flip;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,72 +189,6 @@ class RecoveryTest {
         assertServesTheFirstVersion();
     }
 
-    @Test
-    void aRottenTableDoesNotReplaceItsCopy() throws Exception {
-        Path table = disks.state().resolve("tables").resolve(copyOfLoans().getFileName());
-        VersionArchive archive = new VersionArchive(disks.marks());
-        TableId loans = archive.history().getFirst().table();
-        flip(table, 7);
-
-        assertThatThrownBy(() -> archive.keepCopy(loans, table)).hasMessageContaining("did not read back");
-        assertThat(archive.holds(loans)).isTrue();
-    }
-
-    @Test
-    void damagedFingerprintsHideNoSmallChangeAndNoDroppedRows() throws Exception {
-        Path fingerprints = fingerprintsOfLoans();
-        Path next = disks.csv("next", "loans", 1);
-        String rows = Files.readString(next.resolve("loans.csv"));
-        try (SiteStore store = open(Duration.ZERO)) {
-            flip(fingerprints, 0);
-            Files.writeString(next.resolve("loans.csv"), rows.replace("\n7,1.0", "\n7,5.0"));
-            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining("version in 1 rows");
-
-            Files.write(fingerprints, new byte[0]);
-            Files.writeString(next.resolve("loans.csv"), rows.substring(0, rows.indexOf("50,")));
-            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining("50 dropped");
-        }
-    }
-
-    /** In a key, and in a row's hash. */
-    @ParameterizedTest
-    @ValueSource(ints = {7, -1})
-    void damagedFingerprintsAreMendedWhileTheSiteRuns(int offset) throws Exception {
-        byte[] sound = Files.readAllBytes(fingerprintsOfLoans());
-        try (SiteStore store = open(Duration.ZERO)) {
-            List<Path> files = disks.files(disks.state());
-            flip(fingerprintsOfLoans(), offset);
-            store.upkeep(1 << 20);
-            assertThat(fingerprintsOfLoans()).hasBinaryContent(sound);
-            assertThat(disks.files(disks.state())).isEqualTo(files);
-            assertThat(store.intact()).isTrue();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLostOrDamagedSchemaLetsNoSkippedColumnThrough(boolean lost) throws Exception {
-        Path next = Files.createDirectory(disks.root().resolve("next"));
-        Files.writeString(next.resolve("cards.csv"), "a,phone\n" + "1,5550100\n".repeat(100));
-        Path own = Files.writeString(next.resolve("cards.schema.json"), "{\"skip\": [\"phone\"]}");
-        String schema = Files.readString(own);
-        try (SiteStore store = open(Duration.ZERO)) {
-            DataVersion published = store.publish(next);
-            VersionArchive archive = new VersionArchive(disks.marks());
-            Path kept = archive.schema(archive.history().getFirst().schema());
-            if (lost) {
-                Files.delete(kept);
-            } else {
-                flip(kept, 0);
-            }
-            Files.delete(own);
-            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining("Put cards.schema.json in the folder");
-
-            Files.writeString(own, schema);
-            assertThat(store.publish(next)).isEqualTo(published);
-        }
-    }
-
     /** In the cells, in the keys and in the footer. */
     @ParameterizedTest
     @ValueSource(ints = {7, 880, -20})
@@ -397,11 +331,6 @@ class RecoveryTest {
                 .table());
     }
 
-    private Path fingerprintsOfLoans() throws IOException {
-        VersionArchive archive = new VersionArchive(disks.marks());
-        return archive.fingerprints(archive.history().getFirst().table());
-    }
-
     private SiteStore open(Duration grace) throws IOException {
         return SiteStore.open(disks.settings(grace), source);
     }
@@ -423,16 +352,6 @@ class RecoveryTest {
             assertThat(firstCell(store.current(), "margins")).isEqualTo(9);
             assertThat(store.current().tables().get(Disks.LOANS).holding().meanKey())
                     .isEqualTo(32);
-        }
-    }
-
-    private static void flip(Path path, int offset) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            long position = Math.floorMod(offset, file.length());
-            file.seek(position);
-            int value = file.read();
-            file.seek(position);
-            file.write(value ^ 1);
         }
     }
 }
