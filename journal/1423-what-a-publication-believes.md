@@ -19,6 +19,9 @@
 
 The last needs no new format, and mends as well as finds.
 
+**What held.** A real site of format 3, with three versions of 30,000 rows, was killed 32 times during its migration, on a sound state disk and on an emptied one, and four times during a publication.
+It kept its versions' names and the history of rule 7.
+
 **Still open.** The fingerprints of a table that is no longer served have nothing to be compared with. Damage there weakens rule 7 against that one table. They are known to be sound on the day that it is replaced.
 
 **Tests.** `DamagedArchiveTest` and `DroppedRowsTest`.
