@@ -57,10 +57,8 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "min": ("min({}, {})", np.minimum),
     "max": ("max({}, {})", np.maximum),
     "fillna": ("replace(target = {}, pattern = NaN, replacement = {})", lambda x, fill: np.where(np.isnan(x), fill, x)),
-    "Finite": (
-        "replace(target = replace(target = {}, pattern = Inf, replacement = NaN), pattern = -Inf, replacement = NaN)",
-        lambda x: np.where(np.isinf(x), np.nan, x),
-    ),
+    # Zero times an infinity is NaN. `replace` would be a filter of the infinite rows alone, which are often a few.
+    "Finite": ("({0} + 0 * {0})", lambda x: np.where(np.isinf(x), np.nan, x)),
 }
 COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
 LOGICAL = (*COMPARISONS, "And", "Or", "Not", "IsTrue", "IsFalse", "isna", "notna")
@@ -112,7 +110,15 @@ class Term:
                 return f"fold({k}, {seed}, {rows()})"
             case "site", _:
                 raise ValueError("site(...) belongs in a filter, once, alone or joined to the rest by `and`")
-        return OPERATORS[self.operator][0].format(*(operand.dml(column, rows) for operand in self.operands))
+        # A constant beside a text column is a level's code, and the script gets its name.
+        levels = next((one.operands[0].levels for one in self.operands if one.kind == "text"), None)
+        operands = [
+            _dml.string(levels[int(one.operands[0]) - 1])
+            if levels and one.operator == "constant"
+            else one.dml(column, rows)
+            for one in self.operands
+        ]
+        return OPERATORS[self.operator][0].format(*operands)
 
     def values(self, columns: Mapping[str, Matrix]) -> Any:
         match self.operator, self.operands:

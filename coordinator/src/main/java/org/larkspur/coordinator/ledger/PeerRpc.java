@@ -44,6 +44,7 @@ final class PeerRpc implements RaftServerRpc {
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
     private final ResultTransfer results;
+    private final SiteLists siteLists;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
@@ -58,7 +59,10 @@ final class PeerRpc implements RaftServerRpc {
             LedgerMachine machine,
             LedgerFolder folder,
             ResultTransfer results,
+            KeptJobs kept,
+            SiteLists siteLists,
             BooleanSupplier silent) {
+        this.siteLists = siteLists;
         this.results = results;
         this.silent = silent;
         this.server = server;
@@ -66,7 +70,7 @@ final class PeerRpc implements RaftServerRpc {
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
-        snapshots = new SnapshotReceiver(server, machine, new Scrubber(machine, clients.values()), folder);
+        snapshots = new SnapshotReceiver(server, machine, new Scrubber(machine, clients.values()), folder, kept);
     }
 
     long votesAsked() {
@@ -132,6 +136,7 @@ final class PeerRpc implements RaftServerRpc {
             case OFFER -> results.answerOffers(request);
             case RESTORE -> results.answerRestore(request);
             case UNKNOWN -> results.answerUnknown(request);
+            case SITES -> siteLists.answer();
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();

@@ -15,15 +15,21 @@ import org.larkspur.site.store.Table;
 /**
  * A {@link ColumnView} whose shifts and scales are folded into the weights, so that it is read straight off a panel.
  *
- * <p>Folding a shift takes it off the sum instead of the cell, so the rounding error grows with the shift and not with
- * what is left. The column's statistics only tell where that is likely to be harmless. What decides is the check of
- * each row's score ({@link FoldedProduct}) and of each sum ({@code Certificate}), which fall back on the script's own
- * order.
+ * <p>A sum over the rows shifts each cell first, as the script does. A row's score has the shifts taken off afterwards, so
+ * its rounding error grows with the shift and not with what is left. The column's statistics only tell where that is likely
+ * to be harmless. What decides is the check of each score ({@link FoldedProduct}), which falls back on the script's own order.
  *
+ * @param isShifted whether any of the panel's cells differs from the view's by more than its scale
  * @param asWritten the same columns, for that fallback
  */
 record FoldedView(
-        PanelSource source, ColumnView view, PanelColumns columns, int firstCol, int endCol, Operand.Direct asWritten) {
+        PanelSource source,
+        ColumnView view,
+        PanelColumns columns,
+        int firstCol,
+        int endCol,
+        boolean isShifted,
+        Operand.Direct asWritten) {
     /** A shift that is so much larger than the typical values would fail most of those checks. */
     private static final double LARGEST_SHIFT = 100;
 
@@ -106,6 +112,7 @@ record FoldedView(
         }
         PanelColumns columns = new PanelColumns(
                 view.columns(), view.scales(), shifts, rawShifts, dense.build().toArray());
-        return new FoldedView(source, view, columns, firstCol, Math.max(endCol, firstCol + 1), asWritten);
+        boolean shifted = Arrays.stream(shifts).anyMatch(shift -> shift != 0);
+        return new FoldedView(source, view, columns, firstCol, Math.max(endCol, firstCol + 1), shifted, asWritten);
     }
 }
