@@ -3,9 +3,9 @@ package org.larkspur.site.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Disks.firstCell;
+import static org.larkspur.site.store.Disks.flip;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,6 +175,20 @@ class RecoveryTest {
         assertThat(table).isNotEmptyFile();
     }
 
+    @Test
+    void contentThatIsPublishedAgainWhileItIsPinnedKeepsItsCopy() throws Exception {
+        try (SiteStore store = open(Duration.ZERO)) {
+            try (Pin _ = store.pinCurrent()) {
+                store.publish(disks.csv("source", "loans", 2));
+                assertThat(store.publish(disks.csv("backup", "loans", 1))).isEqualTo(first);
+            }
+            store.upkeep(0);
+        }
+        OrphanedFiles.delete(source, Set.of());
+        OrphanedFiles.delete(disks.state(), Set.of());
+        assertServesTheFirstVersion();
+    }
+
     /** In the cells, in the keys and in the footer. */
     @ParameterizedTest
     @ValueSource(ints = {7, 880, -20})
@@ -338,16 +352,6 @@ class RecoveryTest {
             assertThat(firstCell(store.current(), "margins")).isEqualTo(9);
             assertThat(store.current().tables().get(Disks.LOANS).holding().meanKey())
                     .isEqualTo(32);
-        }
-    }
-
-    private static void flip(Path path, int offset) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            long position = Math.floorMod(offset, file.length());
-            file.seek(position);
-            int value = file.read();
-            file.seek(position);
-            file.write(value ^ 1);
         }
     }
 }
