@@ -16,7 +16,7 @@ Exempting a whole page was the other choice, but that page is where the diary ha
 reflection on their records, and routes and metrics from the sources. Scraping running nodes would be more exact, but takes a cluster and Spark for what is a list of names.
 
 **The log's size is computed, not measured.** A line is 545 bytes. Of the burst's 200 jobs, 80 make 300 round trips, each with the job's own gradient and its perturbed run's. That is 240 lines
-or 131 kB for an average job, where the page said 17 kB.
+or 131 kB for an average job, where the page said 17 kB. The page now says 140, with the short jobs' lines.
 
 ## What exists only for old programs
 

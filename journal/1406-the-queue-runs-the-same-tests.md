@@ -11,7 +11,7 @@ A comparison of [the queue](1400-one-queue-for-the-tests.md) at `5e316180` with 
 None of the six was lost by the queue. Each was deleted with a change to the product:
 
 - Two tests of approximate standard errors went with those ([1441](1441-no-standard-error-without-a-bound.md)).
-- Both cases of `test_a_fit_without_a_hessian_does_not_stop_short_along_a_dependence` went with the checks that [1442](1442-one-descent-and-a-second-start.md) replaced.
+- Both cases of `test_a_fit_without_a_hessian_does_not_stop_short_along_a_dependence` went in `4ff2baea`, after [1442](1442-one-descent-and-a-second-start.md) had replaced the check that they tested.
 - `ListingHistoryTest` went with its class ([1430](1430-membership-is-an-entry-in-the-ledger.md)), and `KnownRoundingMissesTest` with its bugs ([1470](1470-which-centralized-run-agrees.md)).
 
 The sizes are the same: `--sweep 583 --scripts 2000 --differential 4000`, and `--size small --faults 12`. Every seed is still the default, and a scenario's faults do not depend on which others

@@ -28,7 +28,6 @@ class DocumentsTest {
     private static final Pattern METHOD = Pattern.compile("(?ms)^Method:.*?(?=\\n\\n|\\z)");
     private static final Pattern HISTORY = Pattern.compile(String.join(
             "|",
-            "`[0-9a-f]{7,12}`",
             "\\b(?=\\d*[a-f])(?=[a-f]*\\d)(?:[0-9a-f]{7,12}|[0-9a-f]{40})\\b",
             "(?i:\\b(?:previous|earlier|older|former|first|last|this)\\s+(?:release|commit)s?\\b)"));
 

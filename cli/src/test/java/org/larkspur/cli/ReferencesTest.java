@@ -53,8 +53,9 @@ class ReferencesTest {
 
     @Test
     void theSettingsPageListsEveryEnvironmentVariable() throws IOException {
+        String sources = sourcesIn("cli/src/main") + sourcesIn("protocol/src/main");
         assertThat(keysUnder("settings.md", "Environment variables"))
-                .containsAll(found("\"(LARKSPUR_\\w+)\"", sourcesIn("cli/src/main"), name -> name.group(1)));
+                .containsAll(found("\"(LARKSPUR_\\w+)\"", sources, name -> name.group(1)));
     }
 
     @Test
