@@ -45,11 +45,14 @@ def _task(suite: str, group: str, tests: list[str], python: str, options: list[s
     script = """
         scratch=$(mktemp -d -t larkspur-tests-XXXXXX)
         if "$@" "--basetemp=$scratch/t"; then rm -rf "$scratch"; else echo "Its files are in $scratch." && exit 1; fi"""
+    needs = needs_of(suite, group)
+    # Only tests with deadlines gain from nodes that have warmed up. For the others it is most of the work.
+    warm_up = {} if needs.pinned else {"LARKSPUR_WARM_UP": "off"}
     return Task(
         name,
-        needs_of(suite, group),
+        needs,
         ["bash", "-c", script, "bash", *pytest, "-p", "no:cacheprovider", *options],
-        environment={"LARKSPUR_PYTHON": python},
+        environment={"LARKSPUR_PYTHON": python} | warm_up,
         after=["build"],
         tests=tests,
         results=lambda: results_in(report, _name_of),

@@ -29,6 +29,7 @@ import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
+import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
@@ -157,8 +158,10 @@ public final class CoordinatorNode implements AutoCloseable {
                 new Sites(hub::catalog, hub::health, hub::unheardFounders, hub::formerAnchors),
                 meters));
         measure(meters, ledger, jobs, hub);
-        own(new CoordinatorWarmUp(
-                config.api(credentials), () -> !ledger.unfinished().isEmpty()));
+        if (WarmUp.isWanted()) {
+            own(new CoordinatorWarmUp(
+                    config.api(credentials), () -> !ledger.unfinished().isEmpty()));
+        }
         LOG.info(
                 "{} serves analysts on port {} and sites on port {}",
                 config.name(),

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.FatalErrors;
+import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.site.boundary.LinesLostException;
@@ -70,10 +71,12 @@ public final class SiteMain {
             try (SiteHttp http = new SiteHttp(config)) {
                 BooleanSupplier busy = () ->
                         http.node().filter(node -> node.gateway().hasJobs()).isPresent();
-                Thread.ofPlatform()
-                        .daemon()
-                        .name("warm-up")
-                        .start(() -> SiteWarmUp.run(config.stateDir().resolve("warm-up"), busy));
+                if (WarmUp.isWanted()) {
+                    Thread.ofPlatform()
+                            .daemon()
+                            .name("warm-up")
+                            .start(() -> SiteWarmUp.run(config.stateDir().resolve("warm-up"), busy));
+                }
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
                 while (true) {
