@@ -158,6 +158,7 @@ public final class SiteStore implements AutoCloseable {
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
+            archive.requireSchemas(versions.publications().getLast(), delivered, folder);
             List<DatasetChange> changes = publish(importer -> importer.next(folder), drops);
             return Published.of(current().version(), changes, delivered, strays);
         } finally {
@@ -235,19 +236,9 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void publishFirst(Delivery delivery) throws IOException {
-        unlisted = directory.footers();
-        UnlistedTables earlier = new UnlistedTables(settings.folder(), unlisted);
-        publish(
-                _ -> {
-                    List<Part> parts = delivery.to(importer);
-                    for (Part part : parts) {
-                        earlier.requireMostRowsKept(
-                                part.dataset(),
-                                directory.find(part.table()).orElseThrow().footer());
-                    }
-                    return parts;
-                },
-                DroppedRows.ALLOW);
+        UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive);
+        unlisted = earlier.footers();
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
     }
 
     private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {
@@ -267,6 +258,7 @@ public final class SiteStore implements AutoCloseable {
             delivered.forEach(part -> parts.put(part.dataset(), part));
             Publication next = Publication.of(parts.values(), settings.siteSecret());
             if (last.isPresent()) {
+                restorer.requireFingerprints(versions.parts(), next);
                 new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last.get(), next);
             }
             new CatalogLimit(settings.site(), directory).check(next);
