@@ -562,9 +562,12 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1420](1420-the-archive-holds-tables.md) | The archive holds tables, not source files |
 | [1421](1421-one-migration-of-the-store.md) | One migration for stores of formats 1 to 3 |
 | [1422](1422-rows-that-a-publication-drops.md) | A publication counts its rows |
+| [1423](1423-what-a-publication-believes.md) | A publication checks what it believes |
 | [1430](1430-membership-is-an-entry-in-the-ledger.md) | N2: membership is an entry in the ledger |
 | [1431](1431-jobs-kept-beside-a-replaced-ledger.md) | L1: jobs are kept beside a ledger that is replaced |
 | [1432](1432-an-attempt-is-closed-after-its-end-is-stored.md) | H27: an attempt is closed at the sites after its end is stored |
+| [1433](1433-a-removal-made-before-the-upgrade.md) | A removal that was made before the upgrade |
+| [1434](1434-unknown-too-early.md) | A job was called unknown too early |
 | [1440](1440-weights-in-the-dispersion-and-the-classes.md) | Weights in the dispersion and in the classes |
 | [1441](1441-no-standard-error-without-a-bound.md) | No standard error without a bound |
 | [1442](1442-one-descent-and-a-second-start.md) | One descent, and a second start in place of three checks |
