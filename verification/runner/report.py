@@ -74,10 +74,11 @@ def _print_evidence(ending: Ending) -> None:
         print(f"---- {task.name}: {ending.problem}. The end of {task.log.relative_to(ROOT)}:")
         print(*lines[-LOG_LINES:], f"---- end of {task.name}", sep="\n")
     findings = sorted(task.findings.glob("*.dml"))
-    if ending.problem or os.environ.get("CI"):
-        for file in findings:
+    for file in findings:
+        # Each run has a hundred needless refusals, which matter only if they are too many.
+        if ending.problem or (os.environ.get("CI") and not file.name.startswith("needless")):
             print(f"---- the fuzzer's finding {file.relative_to(ROOT)}:\n{file.read_text().rstrip()}")
-    elif findings:
+    if findings:
         print(f"       The fuzzer's findings, {len(findings)} in all, are in {task.findings.relative_to(ROOT)}.")
 
 

@@ -107,17 +107,19 @@ def test_a_detached_process_counts_as_the_tasks_and_does_not_outlive_it(tmp_path
         os.kill(int((tmp_path / "pid").read_text()), 0)
 
 
-def test_every_finding_is_kept_and_ci_prints_it(capsys, monkeypatch):
+def test_every_finding_is_kept_and_ci_prints_the_wrong_ones(capsys, monkeypatch):
     monkeypatch.setenv("CI", "true")
     endings = run([shell("fuzz")])
     session = Session(Path(), {}, endings["fuzz"].task.findings)
-    needless = Verdict(Kind.NEEDLESS, True, "refused\nin line 1")
+    wrong = Verdict(Kind.WRONG, True, "off\nin line 1")
+    assert session.trial("loops-6", "x = 3", Verdict(Kind.NEEDLESS, True, "refused")).file.exists()
     for each in (session, replace(session, force={"loops": "predict"})):
-        each.trial("loops-7", "x = 1", needless)
+        each.trial("loops-7", "x = 1", wrong)
     assert session.trial("loops-8", "x = 2", Verdict(Kind.RIGHT, True, "")).file is None
 
     passed, text = printed(endings, capsys)
     assert passed and text.count("# in line 1\n") == text.count("\nx = 1\n") == 2
+    assert "x = 3" not in text
 
 
 def test_each_java_test_class_is_in_one_task():

@@ -63,6 +63,11 @@ public record CoordinatorConfig(
         if (coordinators.stream().noneMatch(peer -> peer.name().equals(name))) {
             throw new IllegalArgumentException("the coordinators must include " + name + " itself");
         }
+        if (stateDir.toAbsolutePath().toString().contains(",")) {
+            // Ratis would take it for a list of folders.
+            throw new IllegalArgumentException(
+                    "the path of state_dir must have no comma: " + stateDir.toAbsolutePath());
+        }
         if (markDir.toAbsolutePath()
                 .normalize()
                 .startsWith(stateDir.toAbsolutePath().normalize())) {
