@@ -23,3 +23,4 @@ run. The JVMs have the same flags, with assertions on. The queue's commits chang
 - Java tests and fault scenarios once had the machine to themselves. Now those that depend on timing have cores of their own, and share the memory bus and the disk with the rest. A scenario has 4 cores, and `crowd` 6.
 - Tests are grouped anew, so some meet a fresh cluster where they met a warm one. The sweep's forced plans no longer follow it on the same sites.
 - Error Prone compiles a second copy of the classes. The tests run on the first.
+- Since `5e316180`, Python tasks that are not pinned start their nodes without the warm-up. So they do not test it, and any wait of theirs meets colder code.
