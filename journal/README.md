@@ -557,6 +557,11 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 |---|---|
 | [1400](1400-one-queue-for-the-tests.md) | One queue for the tests |
 | [1401](1401-checks-of-the-python.md) | Checks of the Python, and the fuzzer's findings |
+| [1402](1402-past-verdicts-and-fault-runs.md) | Past verdicts and fault runs |
+| [1403](1403-runs-on-separate-machines.md) | Runs on separate machines |
+| [1404](1404-past-timings.md) | Past timings |
+| [1405](1405-a-manual-without-history.md) | A manual without history |
+| [1406](1406-the-queue-runs-the-same-tests.md) | The queue runs the same tests |
 | [1410](1410-a-sites-own-format.md) | A site's own format, found once and never guessed |
 | [1411](1411-lines-files-and-names.md) | Which files are data, which lines are rows, and which cells are names |
 | [1420](1420-the-archive-holds-tables.md) | The archive holds tables, not source files |
