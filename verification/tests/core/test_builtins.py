@@ -178,6 +178,8 @@ BY_FORMULA = {
 }
 # These give no number. The language's own cases test them.
 EFFECTS = {"read", "write", "print", "toString", "stop", "assert"}
+# SystemDS has no text in a matrix. LevelCodesTest holds this to the comparisons that it stands for.
+ON_TEXT = {"is.element"}
 MISSING = -777
 
 
@@ -219,4 +221,4 @@ def test_every_function_in_the_guide_is_compared():
     tables = guide[guide.index("## Functions") : guide.index("## Where it differs")]
     listed = {name for row in tables.splitlines() if row.startswith("|") for name in re.findall(r"`([\w.]+)`", row)}
     called = set(re.findall(r"([\w.]+)\(", script_of([*LIKE_SYSTEMDS, *BY_FORMULA])))
-    assert listed - called - EFFECTS - {"fn"} == set()
+    assert listed - called - EFFECTS - ON_TEXT - {"fn"} == set()

@@ -16,7 +16,11 @@ record Borrower(long key, int lender, double[] factors, long seed) {
         SplittableRandom random = new SplittableRandom(new SplittableRandom(bookSeed).nextLong() + row);
         double[] factors = new double[FACTORS];
         Arrays.setAll(factors, _ -> random.nextGaussian());
-        return new Borrower(1_000 + 5 * row + random.nextInt(4), lender, factors, random.nextLong());
+        // Every seed gives the same keys, so that one book can be published as the next version of another.
+        long key = 1_000 + 5 * row + new SplittableRandom(row).nextInt(4);
+        // The benchmark's figures are of books whose values come after this draw.
+        var _ = random.nextInt(4);
+        return new Borrower(key, lender, factors, random.nextLong());
     }
 
     /** This borrower's own noise in one dataset, the same each time it is asked for. */
