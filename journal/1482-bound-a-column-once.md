@@ -18,6 +18,8 @@ Where 32 rows show a kink, a NaN or an undecided filter under those wider ranges
 
 **Cost.** A pass in which every row is near a jump does both. Its time now tells whether some rows were near one, which its verdict nearly told already, and still not where.
 
-**Left.** A design with a clamp, a fill or a column with gaps has no bound, so the `cleaned` mix still takes the slow pass. A clamp needs a test of each cell against its bound, which could be done in vectors.
+**Left.** A design with a clamp, a fill or a column with gaps has no bound, so the `cleaned` mix still takes the slow pass. That is five passes for each of its descents.
+A cure was designed and not built. Bound a column by its finite cells, and note that it may have others. Give `ifelse` on an exact condition, `min` and `max` the larger of their operands' bounds.
+Then have the scan compute two more narrow leaves: each row's least distance from a clamp's bound, less the radii, and its sum, which shows a cell that is not finite. Either puts the rows in doubt.
 
 **Tests.** `ColumnBoundsTest` holds the coarse range around the fine one on 1,000 random designs.

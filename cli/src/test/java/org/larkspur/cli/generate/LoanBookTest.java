@@ -64,6 +64,14 @@ class LoanBookTest {
                 .isNotEqualTo(loan(new LoanBook(1_000, 2), 500));
     }
 
+    @Test
+    void everySeedGivesTheSameKeys() {
+        for (long row = 0; row < 100; row++) {
+            assertThat(Borrower.at(row, 0, 1).key())
+                    .isEqualTo(Borrower.at(row, 0, 2).key());
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {100_000, 2_100_000})
     void atTheSmallestLenderRareCategoriesPassTheGateAloneButNotTogether(long rows) {
