@@ -21,9 +21,6 @@ final class CircularScan {
 
     private static final int READS_PER_ABSENT_JOB = 3;
 
-    /** A site at which most jobs are present is the slowest, or nearly. A loop pays for its pauses in every iteration. */
-    private static final int MOST_READS_IF_WAITED_FOR = 6;
-
     private static final int TINY_TIME_PER_OTHERS_TIME = 8;
 
     /** More than the costliest block usually takes. Delays beyond this are not made up. */
@@ -139,9 +136,6 @@ final class CircularScan {
             return 0;
         }
         int mostReads = Math.min(READS_PER_ABSENT_JOB * absentJobs, name.service.mostReadsPerPass(name.urgent));
-        if (absentJobs <= tasks.size()) {
-            mostReads = Math.min(mostReads, MOST_READS_IF_WAITED_FOR);
-        }
         double reads = mostReads * tasks.getLast().shareToGo();
         return Math.min(LONGEST_PAUSE, last.began - last.lateness + (long) (reads * last.read) - now);
     }

@@ -13,7 +13,7 @@ public enum ServiceClass {
     /** A few vectors, for a job that has not yet made many round trips. */
     SHORT(48),
     /** A few vectors, for a job that goes on asking. */
-    ITERATING(96),
+    ITERATING(6),
     /** Many vectors at once, as in a round of a parfor. */
     WIDE(96),
     /** As much as a table of moments. */
@@ -33,7 +33,7 @@ public enum ServiceClass {
         this.mostReadsPerPass = mostReadsPerPass;
     }
 
-    /** How far a pass may be stretched while most jobs are away, in times that reading the rows takes. */
+    /** How far a pass may be stretched, in times that reading the rows takes. A loop pays that in every iteration. */
     int mostReadsPerPass(boolean urgent) {
         return urgent ? Math.min(mostReadsPerPass, MOST_READS_IF_URGENT) : mostReadsPerPass;
     }

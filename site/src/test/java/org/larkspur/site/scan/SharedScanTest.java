@@ -171,19 +171,6 @@ class SharedScanTest {
         assertThat(pass.pauseLeft(0, 1, 1500)).isNegative();
     }
 
-    /** A small site would otherwise read its table many times in each iteration, on cores that the largest one needs. */
-    @Test
-    void aLoopsPassSlowsDownFarOnlyWhileMostJobsAreElsewhere() {
-        Request loop = request("anyone");
-        IntStream.range(0, 20).forEach(_ -> loop.kept().newDrafts().settle(Set.of(), Set.of()));
-        CircularScan pass = passOf(loop);
-        IntStream.range(1, 10).forEach(_ -> pass.add(taskOf(loop)));
-        block(pass, 0, 1500);
-
-        assertThat(pass.pauseLeft(0, 10, 1500)).isBetween(4000L, 4500L);
-        assertThat(pass.pauseLeft(0, 11, 1500)).isBetween(29_000L, 31_500L);
-    }
-
     @Test
     void aPassMakesUpForTheTimeThatItsThreadSpentOnAnotherButNotForItsOwn() {
         CircularScan delayed = passOf(request("anyone"));
@@ -276,16 +263,12 @@ class SharedScanTest {
         assertThat(waits).isFalse();
     }
 
-    private ScanTask taskOf(Request request) {
+    private CircularScan passOf(Request request) {
         CohortName rows = request.nameOf(EVERYONE);
         Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
         Counter fewVectors = new Counter();
         fewVectors.flops = 10;
-        return new ScanTask(request, rows, everyone, fewVectors, 1, 100);
-    }
-
-    private CircularScan passOf(Request request) {
-        ScanTask task = taskOf(request);
+        ScanTask task = new ScanTask(request, rows, everyone, fewVectors, 1, 100);
         CircularScan pass = new CircularScan(task.circularScan, 1, 0);
         pass.add(task);
         return pass;
