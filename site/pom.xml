@@ -55,6 +55,12 @@
       <version>2.23.0</version>
     </dependency>
     <dependency>
+      <!-- Keep it at Spark's version, since the workers have both on their class path. -->
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.22.0</version>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,6 +66,16 @@ public record DataFile(String site, String dataset, Path path) {
             if (!first.dataset.equals(file.dataset) && !first.site.equals(file.site)) {
                 throw new CommandFailure(file.path + ": its name differs from that of " + first.path
                         + " only by case, so they would be two datasets. Rename one");
+            }
+        }
+        Map<String, Set<String>> holders = files.stream()
+                .collect(Collectors.groupingBy(
+                        DataFile::dataset, Collectors.mapping(DataFile::site, Collectors.toSet())));
+        for (DataFile file : files) {
+            String undated = file.dataset.replaceFirst("[-_.]\\d.*", "");
+            if (holders.containsKey(undated) && Collections.disjoint(holders.get(undated), holders.get(file.dataset))) {
+                throw new CommandFailure(file.path + ": other sites call their dataset " + undated
+                        + ", so its rows would be left out of that. Rename it, or put it in a folder " + undated);
             }
         }
         for (List<DataFile> own :

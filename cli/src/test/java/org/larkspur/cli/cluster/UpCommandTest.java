@@ -110,7 +110,11 @@ class UpCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"loans.xml, it would be passed over", "Loans.csv, only by case"})
+    @CsvSource({
+        "loans.xml, it would be passed over",
+        "Loans.csv, only by case",
+        "loans_2024.csv, call their dataset loans"
+    })
     void leavesNoSiteOutOfADatasetThatItSeemsToHold(String name, String problem) throws IOException {
         write("data/bank/loans.csv", "id\n7\n");
         write("data/union/labels.csv", "id\n7\n");

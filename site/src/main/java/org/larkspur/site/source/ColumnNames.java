@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 
@@ -26,6 +27,10 @@ final class ColumnNames {
 
     /** Part of an identifier, an amount, a date or an address. */
     private static final Pattern LIKE_A_CELL = Pattern.compile("\\d{3}|\\d[.,/]\\d|\\w@\\w|[;\\t|]");
+
+    /** What a borrower may have in place of a number. */
+    private static final Pattern PLACEHOLDER =
+            Pattern.compile("(?i)[-–—*?]+|n\\.?[ad]\\.?|k\\.a\\.|none|unknown|missing|withheld|#\\p{Alpha}.*[!?]|#NV");
 
     private final Set<String> exact;
     private final Map<String, String> folded = new HashMap<>();
@@ -61,12 +66,17 @@ final class ColumnNames {
 
     /** @throws ImportException unless the file has a header, with a name of its own for each column */
     void check(FormatReader reader) throws IOException {
-        if (!reader.hasKeys()
-                && !exact.containsAll(reader.columns())
-                && (isRow(reader.columns()) || (reader.format().headerLine() == null && isLikeItsRows(reader)))) {
-            throw new ImportException(
-                    "its header may be a borrower's row: it has a number, a date or a cell's value in place of a column's name. Give every column a name. If it has a header after all, "
-                            + Format.advice("header_line", "the header's line"));
+        if (!reader.hasKeys() && !exact.containsAll(reader.columns())) {
+            String advice = Format.advice("header_line", "the header's line");
+            if (isRow(reader.columns())) {
+                throw new ImportException(
+                        "its header may be a borrower's row: it has a number or a date in place of a column's name. Give every column a name, such as y2024 for 2024. If the header is further down, "
+                                + advice);
+            } else if (reader.format().headerLine() == null && isLikeItsRows(reader)) {
+                throw new ImportException(
+                        "its header may be a borrower's row: its names are like the cells below. Give every column a name. If it has a header after all, "
+                                + advice);
+            }
         }
         Set<String> seen = new HashSet<>();
         for (String name : reader.header()) {
@@ -83,12 +93,17 @@ final class ColumnNames {
 
     /** Columns may be numbered, as pandas does, but a lone 0 or 1 is no numbering. */
     private static boolean isRow(List<String> names) {
-        int first = names.contains("0") ? 0 : 1;
-        long numbered = IntStream.range(0, names.size())
-                .filter(at -> names.get(at).equals(Integer.toString(first + at)))
-                .count();
+        long numbered = numbered(names).size();
         long values = names.stream().filter(ColumnNames::isValue).count();
         return values > numbered || (numbered == 1 && names.size() > 1);
+    }
+
+    private static Set<String> numbered(List<String> names) {
+        int first = names.contains("0") ? 0 : 1;
+        return IntStream.range(0, names.size())
+                .filter(at -> names.get(at).equals(Integer.toString(first + at)))
+                .mapToObj(names::get)
+                .collect(Collectors.toSet());
     }
 
     static boolean isValue(String name) {
@@ -98,8 +113,9 @@ final class ColumnNames {
     }
 
     /**
-     * A name that is unlike the numbers or dates below it shows a header. Among text alone no name may look like a cell or
-     * come again below, and some column's values must repeat so much that its first cell would have come again.
+     * Names that are unlike the numbers or dates below them show a header, unless others are like theirs. Among text alone
+     * no name may look like a cell or come again below, and some column's values must repeat so much that its first cell
+     * would have come again.
      */
     private static boolean isLikeItsRows(FormatReader reader) throws IOException {
         Map<String, KindTally> below = new HashMap<>();
@@ -107,7 +123,7 @@ final class ColumnNames {
         List<FormatReader.Field> fields = new ArrayList<>();
         for (String name : reader.columns()) {
             if (reader.storedKind(name) != Column.Kind.TEXT
-                    && !Decoders.isMissing(name, Column.Kind.NUMBER)
+                    && !isPlaceholder(name, reader.format())
                     && !KindTally.isValue(name)) {
                 return false;
             }
@@ -120,12 +136,31 @@ final class ColumnNames {
         }
         reader.scan(fields, rows -> rows < ROWS_COMPARED && rows * fields.size() < CELLS_COMPARED);
         Predicate<String> recurs = name -> counts.get(name).containsKey(name);
-        if (reader.columns().stream().anyMatch(name -> below.get(name).differsFrom(name) && !recurs.test(name))) {
+        Set<String> numbered = numbered(reader.columns());
+        long weight = 0;
+        for (String name : reader.columns()) {
+            if (recurs.test(name)) {
+                weight--;
+            } else if (numbered.contains(name)) {
+                weight += numbered.size() > 1 ? 1 : 0;
+            } else if (below.get(name).differsFrom(name)) {
+                weight += isPlaceholder(name, reader.format()) ? 0 : 2;
+            } else if (below.get(name).holdsValues() && name.matches(".*\\d.*") && KindTally.isValue(name)) {
+                return true;
+            }
+        }
+        if (weight > 0) {
             return false;
         }
         return reader.hasTitle()
                 || reader.columns().stream().anyMatch(recurs.or(LIKE_A_CELL.asPredicate()))
                 || (!fields.isEmpty() && counts.values().stream().allMatch(ColumnNames::hasManyLoneValues));
+    }
+
+    private static boolean isPlaceholder(String name, Format format) {
+        return Decoders.isMissing(name, Column.Kind.NUMBER)
+                || format.missing().contains(name)
+                || PLACEHOLDER.matcher(name).matches();
     }
 
     private static boolean hasManyLoneValues(Map<String, Integer> counts) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -40,6 +41,10 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
 
     static CsvLayout of(Path file, Format given, ColumnNames names) throws IOException {
         List<String> lines = firstLines(file, given);
+        if (!lines.isEmpty() && lines.getFirst().indexOf('\0') >= 0) {
+            // UTF-16 without a byte-order mark is valid UTF-8 too.
+            throw TextFile.explained(new CharacterCodingException(), given, 1);
+        }
         int above = given.headerLine() == null ? 0 : Math.min(given.headerLine() - 1, lines.size());
         Character separator = given.separator();
         if (!lines.isEmpty() && SEPARATOR_LINE.matcher(lines.getFirst()).matches()) {
@@ -153,6 +158,9 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         for (int at = 0; at < Math.min(rows.size(), MOST_TITLE_LINES); at++) {
             List<String> row = rows.get(at);
             long known = row.stream().filter(names::isKnown).count();
+            if (row.getFirst().startsWith("#") && row.size() != width) {
+                continue;
+            }
             boolean isCaption = filled(row) <= 2 && known == 0 && row.getFirst().endsWith(":");
             if (filled(row) > 0 && !isCaption && used.stream().allMatch(column -> has(row, column))) {
                 boolean isHeader = known > 0 || row.stream().noneMatch(ColumnNames::isValue);

@@ -77,6 +77,7 @@ final class CsvReader extends FormatReader {
         private final Totals totals;
         private long rows;
         private long statedRows = -1;
+        private long firstNote;
         private boolean sawLoneCell;
 
         Pass(List<Field> fields, RowSource.Sink sink) {
@@ -109,7 +110,7 @@ final class CsvReader extends FormatReader {
                     if (lines > 1) {
                         requireNoSwallowedRows(texts, line);
                     }
-                    if (isRow(texts, heldLine == 0)) {
+                    if (isRow(texts, heldLine == 0) && !repeatsHeader(texts, held)) {
                         if (heldLine > 0) {
                             send(held, heldLine, false);
                         }
@@ -124,6 +125,9 @@ final class CsvReader extends FormatReader {
             }
             if (heldLine > 0) {
                 send(held, heldLine, true);
+            }
+            if (firstNote > 0) {
+                throw new ImportException("line " + firstNote + " looks like a note under the table. Delete it");
             }
             totals.requireNone(rows);
             if (statedRows >= 0 && statedRows != rows) {
@@ -146,16 +150,29 @@ final class CsvReader extends FormatReader {
                     return false;
                 }
             }
-            return !(first && lead.startsWith("--") && texts.stream().allMatch(text -> text.matches("-+")));
+            return !(first && lead.startsWith("--") && texts.stream().allMatch(text -> text.matches("[-+]+")));
+        }
+
+        /** As where parts were joined into one file. Unless it is unlike the row above, it may be a row itself. */
+        private boolean repeatsHeader(List<String> texts, List<String> above) {
+            List<String> names = layout.header();
+            return texts.getFirst().endsWith(names.getFirst())
+                    && names.size() > 1
+                    && texts.size() == names.size()
+                    && texts.subList(1, names.size()).equals(names.subList(1, names.size()))
+                    && Spelling.of(texts.getFirst()).equals(Spelling.of(names.getFirst()))
+                    && (keyAt >= 0
+                            || (above.stream().anyMatch(KindTally::isValue)
+                                    && names.stream().noneMatch(KindTally::isValue)));
         }
 
         private void send(List<String> texts, long line, boolean last) throws IOException {
             requireWidth(texts, line);
-            Optional<String> label = Totals.labelOf(texts);
-            if (label.isPresent() && totals.passesOver(label.get(), numbersOf(texts), line, last)) {
+            Optional<String> label = Totals.labelOf(texts, last);
+            if (label.isPresent() && totals.passesOver(label.get(), texts, numbersOf(texts), line, last)) {
                 return;
             }
-            requireNoNote(texts, line, last);
+            watchForNotes(texts, line);
             for (int i = 0; i < cells.length; i++) {
                 cells[i] = decode(fields.get(i), texts.get(positions[i]), "line", line);
             }
@@ -178,25 +195,29 @@ final class CsvReader extends FormatReader {
             return cells;
         }
 
-        /** A spreadsheet pads a note under the table to the width of a row. */
-        private void requireNoNote(List<String> texts, long line, boolean last) throws ImportException {
-            if (texts.size() > 2
+        /** A spreadsheet pads notes under the table to the width of a row. If a row above is like them, they are rows too. */
+        private void watchForNotes(List<String> texts, long line) {
+            String lead = texts.getFirst();
+            boolean lone = texts.size() > 2
                     && texts.get(1).isEmpty()
                     && texts.getLast().isEmpty()
-                    && CsvLayout.filled(texts) == 1) {
-                boolean words = texts.getFirst().matches("(?s).*\\p{L}:? .*");
-                if (last && words && !sawLoneCell) {
-                    throw new ImportException("line " + line + " looks like a note under the table. Delete it");
-                }
-                sawLoneCell |= !texts.getFirst().contains(":");
+                    && CsvLayout.filled(texts) == 1;
+            if (!lone) {
+                sawLoneCell |= firstNote > 0;
+                firstNote = 0;
+            } else if (firstNote == 0 && !sawLoneCell && totals.isRemark(lead)) {
+                firstNote = line;
             }
         }
 
         private void requireWidth(List<String> texts, long line) throws ImportException {
-            if (texts.size() > header.size()) {
-                throw new ImportException("line " + line + " goes on past the last column, '" + header.getLast() + "'");
-            } else if (texts.size() < header.size()) {
-                throw new ImportException("line " + line + " ends before column '" + header.get(texts.size()) + "'");
+            if (texts.size() != header.size()) {
+                String problem = texts.size() > header.size()
+                        ? " goes on past the last column, '" + header.getLast() + "'"
+                        : " ends before column '" + header.get(texts.size()) + "'";
+                String advice = ". Give every column a name, that of R's row names too, or "
+                        + Format.advice("separator", "the right one, or \"header_line\" to the header's line,");
+                throw new ImportException("line " + line + problem + (rows == 0 ? advice : ""));
             }
             for (int at : unnamed) {
                 if (!texts.get(at).isBlank()) {

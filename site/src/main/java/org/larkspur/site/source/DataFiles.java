@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,10 +28,16 @@ final class DataFiles {
 
     /** Notes, programs and logs, whose lines may have commas as regularly as a table's. */
     private static final Pattern NO_DATA = Pattern.compile(
-            "(?i)(readme|licen[cs]e|sha\\d*sums|md5sums).*|.*\\.(md|sql|py|r|dml|sas|sh|log|ya?ml|toml|html?|md5|sha\\d*|(schema|rare|format)\\.json)");
+            "(?i)(readme|sha\\d*sums|md5sums).*|licen[cs]e(\\.txt)?|.*manifest(\\.json)?|.*\\.(crc|md|sql|py|r|dml|sas|sh|log|ya?ml|toml|html?|md5|sha\\d*|(schema|rare|format)\\.json)");
 
     /** Warehouses name their parts like 000000_0, or 0001_part_00.gz. */
     private static final Pattern BARE_PART = Pattern.compile("[^.]*\\d[^.]*(\\.gz)?");
+
+    /** Hadoop's own files, such as _SUCCESS. Snowflake's _NULL_ is a partition, and has rows. */
+    private static final Pattern MARKER = Pattern.compile("(?!_NULL_$)_[^=]*|.*_\\$folder\\$");
+
+    /** What may follow a part's name in that of another part: part-1 and part-10, or Hive's 000000_0_copy_1. */
+    private static final Pattern NEXT_PART = Pattern.compile("\\p{XDigit}.*|_copy_\\d+");
 
     /** The log of such a table says which of its files still count. */
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
@@ -79,22 +86,70 @@ final class DataFiles {
         if (Files.exists(folder.resolve("_temporary"))) {
             throw new ImportException("it has a folder _temporary, so its export has not finished");
         }
+        for (Path file : visibleIn(folder)) {
+            if (isMarker(folder.relativize(file)) && isNamedAsData(name(file))) {
+                throw new ImportException(
+                                "it would be passed over, as names that begin with _ are. Rename it, or move it away")
+                        .in(folder.relativize(file));
+            }
+        }
         List<Path> files = filesIn(folder);
         for (Path file : files) {
             if (!Files.isRegularFile(file)
-                    || !(isReadable(file) || BARE_PART.matcher(name(file)).matches())) {
+                    || !(SUFFIX.matcher(name(file)).find()
+                            || BARE_PART.matcher(name(file)).matches())) {
                 throw new ImportException(
                                 "it would be passed over, since it is neither Parquet nor delimited text. Convert it, or move it away")
                         .in(folder.relativize(file));
             }
         }
+        requireNoCopy(files.stream().map(folder::relativize).toList());
         return files;
     }
 
-    /** At any depth, in order, and without what Hadoop hides, such as _SUCCESS. */
+    /** Without keys, nothing else would show that rows were counted twice. */
+    private static void requireNoCopy(List<Path> parts) throws ImportException {
+        Map<String, Path> stems = new HashMap<>();
+        parts.forEach(part -> stems.putIfAbsent(stem(part.toString()), part));
+        for (Path part : parts) {
+            if (foldersOf(part).anyMatch(StrayFiles::isBackup)) {
+                throw new ImportException("by its folder's name it is a copy. Move it away, or rename that").in(part);
+            }
+            if (part.getNameCount() != parts.getFirst().getNameCount()) {
+                throw new ImportException(
+                        "%s and %s lie at different depths, so one may be a copy. Move it away, or put them side by side"
+                                .formatted(parts.getFirst(), part));
+            }
+            String stem = stem(part.toString());
+            for (int end = 1; end <= stem.length(); end++) {
+                Path original = stems.getOrDefault(stem.substring(0, end), part);
+                if (!original.equals(part)
+                        && !NEXT_PART.matcher(stem.substring(end)).matches()) {
+                    throw new ImportException("by its name it is a copy of " + original
+                                    + ". Move it away or, if it has other rows, give each a number of its own")
+                            .in(part);
+                }
+            }
+        }
+    }
+
+    /** A name without its ending, such as .csv.gz. */
+    static String stem(String name) {
+        return SUFFIX.matcher(name).replaceFirst("");
+    }
+
+    /** At any depth, in order, and without markers, notes and checksums. */
     static List<Path> filesIn(Path folder) throws IOException {
+        return visibleIn(folder).stream()
+                .filter(file -> !isMarker(folder.relativize(file))
+                        && !NO_DATA.matcher(name(file)).matches())
+                .toList();
+    }
+
+    private static List<Path> visibleIn(Path folder) throws IOException {
         try (Stream<Path> entries = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            return entries.filter(entry -> !Files.isDirectory(entry) && !isHidden(folder.relativize(entry)))
+            return entries.filter(entry -> !Files.isDirectory(entry)
+                            && namesOf(folder.relativize(entry)).noneMatch(name -> name.startsWith(".")))
                     .sorted()
                     .toList();
         } catch (UncheckedIOException e) {
@@ -102,10 +157,17 @@ final class DataFiles {
         }
     }
 
-    private static boolean isHidden(Path relative) {
+    private static boolean isMarker(Path relative) {
+        return namesOf(relative).anyMatch(MARKER.asMatchPredicate());
+    }
+
+    static Stream<String> foldersOf(Path relative) {
+        return namesOf(relative).limit(relative.getNameCount() - 1L);
+    }
+
+    private static Stream<String> namesOf(Path relative) {
         return IntStream.range(0, relative.getNameCount())
-                .mapToObj(depth -> relative.getName(depth).toString())
-                .anyMatch(name -> name.matches("\\..*|_[^=]*|.*_\\$folder\\$"));
+                .mapToObj(depth -> relative.getName(depth).toString());
     }
 
     static String name(Path file) {
@@ -136,9 +198,9 @@ final class DataFiles {
                                 > 9L * lines.size());
     }
 
-    /** Nearly all its lines have one separator equally often, and not at their end alone, as JSON and code do. */
+    /** Nearly all its lines have one separator equally often: not at their end, as in code, nor before a word, as in prose. */
     private static boolean isDelimited(String head) {
-        List<String> lines = head.replaceAll("\"[^\"\\n]*+\"", "")
+        List<String> lines = head.replaceAll("\"[^\"\\n]*+\"|[,;] (?=\\p{L})", "")
                 .lines()
                 .filter(line -> !line.isBlank())
                 .toList();

@@ -24,9 +24,11 @@ final class Decoders {
     /** These may be levels, but among numbers and dates they too are missing cells. */
     private static final Set<String> MISSING_NUMBER = Set.of("?", ".", "None");
 
-    /** As databases and forms write a flag, in lower case. */
-    private static final Map<String, Double> FLAGS =
-            Map.of("t", 1.0, "y", 1.0, "yes", 1.0, "f", 0.0, "n", 0.0, "no", 0.0);
+    /** As databases, forms and spreadsheets in other languages write a flag, in lower case. */
+    private static final Set<String> YES =
+            Set.of("t", "y", "yes", "wahr", "vrai", "vero", "verdadero", "verdadeiro", "waar");
+
+    private static final Set<String> NO = Set.of("f", "n", "no", "falsch", "faux", "falso", "onwaar");
 
     private static final String IF_TEXT = "If the column is text, give it that kind and its levels in the schema";
 
@@ -97,7 +99,8 @@ final class Decoders {
         if (value == 0 || value == 1 || isMissing(text, Column.Kind.BOOLEAN)) {
             return value;
         }
-        return required(FLAGS.getOrDefault(text.toLowerCase(Locale.ROOT), Double.NaN), "true or false", IF_TEXT);
+        String word = text.toLowerCase(Locale.ROOT);
+        return required(YES.contains(word) ? 1 : NO.contains(word) ? 0 : Double.NaN, "true or false", IF_TEXT);
     }
 
     /** Databases write an open end as a date of infinity. */

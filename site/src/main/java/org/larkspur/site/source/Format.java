@@ -93,6 +93,11 @@ public record Format(
                 encoding, separator, escape, headerLine, multiline, mark, percent, order, firstYear, beside, missing);
     }
 
+    /** Of a file without a byte-order mark. */
+    String charset() {
+        return encoding == null ? "UTF-8" : encoding;
+    }
+
     /** Where commas do not separate the cells, 1.234 is as likely to be over a thousand. */
     boolean hasOtherSeparator() {
         return separator != null && separator != ',';

@@ -54,7 +54,11 @@ final class KindTally {
         Kind kind = Decoders.kindOf(text);
         if (kind == Kind.TEXT) {
             text = Spelling.of(cell);
-            kind = text.chars().anyMatch(Character::isDigit) ? written(text) : Kind.TEXT;
+            kind = text.chars()
+                            .anyMatch(next ->
+                                    Character.isDigit(next) || Character.getType(next) == Character.CURRENCY_SYMBOL)
+                    ? written(text)
+                    : Kind.TEXT;
         } else if (kind == Kind.NUMBER && !decimalMarks.contains('.') && text.indexOf('.') >= 0) {
             notePoint(text);
         }

@@ -2,7 +2,6 @@ package org.larkspur.site.source;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -38,7 +37,7 @@ final class PartsReader extends FormatReader {
         for (Path file : DataFiles.partsIn(folder)) {
             Path name = folder.relativize(file);
             try {
-                if (Files.size(file) > 0 || DataFiles.isParquet(file)) {
+                if (DataFiles.isParquet(file) || !TextFile.isEmpty(file, given)) {
                     add(
                             name,
                             FormatReader.open(file, given.withLayout(format.separator(), given.escape()), names),

@@ -58,9 +58,13 @@ public final class SchemaDraft {
 
     private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip, Function<Path, Format> given)
             throws IOException {
+        open(files, given, Set.of());
+        if (readers.values().stream().map(FormatReader::hasKeys).distinct().count() > 1) {
+            // One site's KEY is the key if another's is spelt so, whichever comes first.
+            open(files, given, Set.of(RowSource.KEY));
+        }
         for (Path file : files) {
             try {
-                readers.put(file, FormatReader.open(file, given.apply(file), new ColumnNames(tallies.keySet())));
                 tallyText(file, skip);
             } catch (ImportException e) {
                 throw e.in(file);
@@ -108,6 +112,19 @@ public final class SchemaDraft {
                 drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds))));
         requireOneCurrency(drafts, given);
         return drafts;
+    }
+
+    /** The first file to have a column gives its name's spelling. */
+    private void open(List<Path> files, Function<Path, Format> given, Set<String> expected) throws IOException {
+        Set<String> names = new LinkedHashSet<>(expected);
+        for (Path file : files) {
+            try {
+                readers.put(file, FormatReader.open(file, given.apply(file), new ColumnNames(names)));
+                names.addAll(readers.get(file).columns());
+            } catch (ImportException e) {
+                throw e.in(file);
+            }
+        }
     }
 
     private boolean isSomeSitesPartition(String column, Set<Path> holders) {

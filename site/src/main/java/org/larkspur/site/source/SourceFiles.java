@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -18,6 +19,16 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** The datasets of a folder. The source of each is a file, such as {@code <dataset>.parquet}, or a folder of parts. */
 public final class SourceFiles {
+    /** As Spark, Snowflake, BigQuery and Redshift name a part, and nobody would name a dataset. */
+    private static final Pattern WAREHOUSE_PART =
+            Pattern.compile("part-(\\w-)?\\d{5}.*|data(_\\d+){3}|.*0{6}\\d{6}|.*\\d{4}_part_\\d+");
+
+    /** The same, and more: part-1, data_0, 2024, or a hash. */
+    private static final Pattern PART = Pattern.compile(
+            "(?i)(.*part|data|chunk|batch)[-_.r]*\\d.*|\\d.*|\\p{XDigit}{8}.*|" + WAREHOUSE_PART.pattern());
+
+    private static final Pattern PARTITION = Pattern.compile(".*[\\d=].*|_NULL_");
+
     private SourceFiles() {}
 
     /** Hidden files are passed over, and so are those that {@link StrayFiles} finds harmless. */
@@ -27,6 +38,12 @@ public final class SourceFiles {
         }
         SortedMap<DatasetName, Path> datasets = new TreeMap<>();
         for (Path source : sourcesIn(folder)) {
+            if (!Files.isDirectory(source)
+                    && WAREHOUSE_PART.matcher(nameOf(source)).matches()) {
+                throw new ImportException(
+                                "it is one part of an export. Put the parts in a folder that is named after their dataset")
+                        .in(source);
+            }
             Path rival = datasets.put(datasetOf(source), source);
             if (rival != null) {
                 throw new ImportException("the same dataset is also in " + rival.getFileName()).in(source);
@@ -50,7 +67,7 @@ public final class SourceFiles {
 
     /** The name of a source's dataset. */
     public static String nameOf(Path source) {
-        return DataFiles.SUFFIX.matcher(DataFiles.name(source)).replaceFirst("");
+        return DataFiles.stem(DataFiles.name(source));
     }
 
     /** The files that hold a source's rows. */
@@ -84,21 +101,28 @@ public final class SourceFiles {
         return sources;
     }
 
-    /** Parts are numbered, or partitioned. A folder such as backup/loans.csv must not become a dataset without its schema. */
+    /** A folder such as raw/tape_2024.csv must not become a dataset, without the {@code skip} of the one made from it. */
     private static boolean holdsParts(Path folder, List<String> datasets) throws IOException {
         String own = DataFiles.name(folder);
-        if (!Files.isReadable(folder) || !DataFiles.holdsData(folder)) {
+        if (!Files.isReadable(folder)) {
             return false;
+        } else if (SchemaFile.isIn(folder.getParent(), own)) {
+            return DataFiles.holdsData(folder);
         }
-        return SchemaFile.isIn(folder.getParent(), own)
-                || DataFiles.filesIn(folder).stream()
-                        .filter(file -> !DataFiles.name(file).matches("(?i)readme.*|.*manifest.*"))
-                        .allMatch(file -> {
-                            String name = DataFiles.name(file);
-                            return name.startsWith(own)
-                                    || (folder.relativize(file).toString().matches(".*[\\d=].*")
-                                            && datasets.stream().noneMatch(name::startsWith));
-                        });
+        return !StrayFiles.isBackup(own)
+                && DataFiles.holdsData(folder)
+                && DataFiles.filesIn(folder).stream()
+                        .map(folder::relativize)
+                        .allMatch(file -> isPart(file, own, datasets));
+    }
+
+    private static boolean isPart(Path file, String dataset, List<String> others) {
+        String name = nameOf(file);
+        List<String> folders = DataFiles.foldersOf(file).toList();
+        return name.startsWith(dataset)
+                || (folders.stream().allMatch(PARTITION.asMatchPredicate().or(StrayFiles::isBackup))
+                        && (PART.matcher(name).matches() || folders.stream().anyMatch(above -> above.contains("=")))
+                        && others.stream().noneMatch(name::startsWith));
     }
 
     /** @param source a file, or a folder of parts */

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
@@ -13,6 +14,10 @@ import org.larkspur.algebra.id.DatasetName;
 /** What a folder holds besides its datasets and their schemas. None of it is read, so none of it may seem meant to be. */
 public final class StrayFiles {
     private static final Pattern DATA_AND_MORE = Pattern.compile(".*\\.(" + DataFiles.TABLES + ")[^a-z].*");
+
+    /** Such as backup, archive_2023, loans_old or loans.bak. */
+    private static final Pattern BACKUP =
+            Pattern.compile("(?i)(?:(?<of>[^=]+)[-_. ])?(backups?|bak|old|archives?|previous)([-_. ]?\\d[-_.\\d]*)?");
 
     /** A larger file is taken for something else, so that it cannot fill the heap. */
     private static final long MAX_SCHEMA_BYTES = 1 << 20;
@@ -36,9 +41,10 @@ public final class StrayFiles {
                 .toList();
         for (String stray : strays) {
             String name = stray.toLowerCase(Locale.ROOT);
-            // A checksum or a backup has the whole name of its file, and more: loans.csv.sha256.
-            boolean isCompanion =
-                    isNamedAfter(name, datasets) && DATA_AND_MORE.matcher(name).matches();
+            // A checksum has the whole name of its file, and more: loans.csv.sha256.
+            boolean isCompanion = isBackupOf(name, datasets)
+                    || (isNamedAfter(name, datasets)
+                            && DATA_AND_MORE.matcher(name).matches());
             if (DataFiles.isNamedAsData(name)
                     || (!isNamedAfter(name, datasets)
                             && (DATA_AND_MORE.matcher(name).matches() || isNamedAfter(name, others)))
@@ -51,6 +57,16 @@ public final class StrayFiles {
         requireNoMisnamedSchema(
                 folder, datasets, datasets.stream().allMatch(dataset -> SchemaFile.isIn(folder, dataset.name())));
         return strays;
+    }
+
+    static boolean isBackup(String name) {
+        return BACKUP.matcher(name).matches();
+    }
+
+    /** Where loans_old stands without loans, it may be all that the lender has. */
+    private static boolean isBackupOf(String name, Set<DatasetName> datasets) {
+        Matcher backup = BACKUP.matcher(name);
+        return backup.matches() && (backup.group("of") == null || isNamedAfter(backup.group("of"), datasets));
     }
 
     /**
@@ -92,7 +108,7 @@ public final class StrayFiles {
 
     private static ImportException passedOver(Path file) {
         return new ImportException(
-                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder of such numbered parts. Beside it may be <dataset>.schema.json, .rare.json and .format.json. Rename or convert it, or move it away")
+                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder <dataset> of such parts, named like part-1.csv. Beside it may be <dataset>.schema.json, .rare.json and .format.json. Rename or convert it, or move it away")
                 .in(file);
     }
 

@@ -1,5 +1,11 @@
 package org.larkspur.site.source;
 
+import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
@@ -17,8 +23,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** A file of delimited text, which may be compressed with gzip, as lists of cells. */
 final class TextFile {
@@ -37,25 +45,31 @@ final class TextFile {
     }
 
     static BufferedReader open(Path file, Format format) throws IOException {
-        Charset charset = format.encoding() == null ? StandardCharsets.UTF_8 : Charset.forName(format.encoding());
-        if (startsWith(file, "\u00ff\u00fe") || startsWith(file, "\u00fe\u00ff")) {
-            charset = StandardCharsets.UTF_16;
-        }
         boolean compressed = startsWith(file, "\u001f\u008b");
         InputStream bytes = Files.newInputStream(file);
         try {
-            BufferedReader text = new BufferedReader(
-                    new InputStreamReader(
-                            compressed ? new GZIPInputStream(bytes, BUFFER) : bytes, charset.newDecoder()),
-                    BUFFER);
-            text.mark(1);
-            if (text.read() != '\uFEFF') {
-                text.reset();
-            }
-            return text;
+            BOMInputStream marked = BOMInputStream.builder()
+                    .setInputStream(compressed ? new GZIPInputStream(bytes, BUFFER) : bytes)
+                    .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
+                    .get();
+            Charset charset = Charset.forName(Objects.requireNonNullElse(marked.getBOMCharsetName(), format.charset()));
+            return new BufferedReader(new InputStreamReader(marked, charset.newDecoder()), BUFFER);
         } catch (IOException e) {
             bytes.close();
             throw e;
+        }
+    }
+
+    /** An empty part may still have a byte-order mark or a line end, or be compressed. */
+    static boolean isEmpty(Path file, Format format) throws IOException {
+        try (BufferedReader text = open(file, format)) {
+            int next = text.read();
+            while (Character.isWhitespace(next)) {
+                next = text.read();
+            }
+            return next < 0;
+        } catch (IOException e) {
+            throw explained(e, format, 1);
         }
     }
 
@@ -82,9 +96,7 @@ final class TextFile {
         if (failure instanceof CharacterCodingException) {
             return new ImportException("it is not text in %s, at or after line %d. Save it as UTF-8, or %s"
                     .formatted(
-                            format.encoding() == null ? "UTF-8" : format.encoding(),
-                            line,
-                            Format.advice("encoding", "its own, such as \"windows-1252\",")));
+                            format.charset(), line, Format.advice("encoding", "its own, such as \"windows-1252\",")));
         } else if (failure instanceof JsonProcessingException) {
             return new ImportException(
                     "it is not CSV at or after line %d, where a quote is out of place. If quotes are written as \\\", %s"

@@ -12,6 +12,8 @@ final class Totals {
     private static final Pattern LABEL = Pattern.compile(
             "(?iu)(.* )?((sub-?)?total(s|e|es|t)?|totaal|sum|\\p{L}*summe|gesamt(ergebnis)?|итого|合計|合计)( .*)?:?");
 
+    private static final Pattern AVERAGE = Pattern.compile("(?i)(average|mean|avg|mittelwert|moyenne):?");
+
     /** The cells may be rounded for show, and their total not. */
     private static final double LABELLED_TOLERANCE = 1e-3;
 
@@ -40,11 +42,13 @@ final class Totals {
         this.terms = new long[fields.size()];
     }
 
-    /** The row's first cell that is not empty, if it says "Total" or the like. */
-    static Optional<String> labelOf(List<String> texts) {
+    /** The row's first cell that is not empty, if it says "Total" or the like, or in the last row "Average". */
+    static Optional<String> labelOf(List<String> texts, boolean last) {
         for (String text : texts) {
             if (!text.isEmpty()) {
-                return mayBeLabel(text) && LABEL.matcher(text).matches() ? Optional.of(text) : Optional.empty();
+                boolean isLabel = (mayBeLabel(text) && LABEL.matcher(text).matches())
+                        || (last && AVERAGE.matcher(text).matches());
+                return isLabel ? Optional.of(text) : Optional.empty();
             }
         }
         return Optional.empty();
@@ -86,19 +90,44 @@ final class Totals {
      *
      * @throws ImportException if it is neither that nor a borrower, as with a subtotal
      */
-    boolean passesOver(String label, double[] cells, long line, boolean last) throws ImportException {
-        boolean addsUp = IntStream.of(numeric)
-                .anyMatch(at -> terms[at] > 2
-                        && Math.abs(cells[at]) > Math.abs(largest[at])
-                        && Math.abs(cells[at] - sums[at]) <= LABELLED_TOLERANCE * Math.abs(sums[at]));
-        boolean isLevel = fields.stream().anyMatch(field -> field.levels().contains(label));
-        boolean drafting = fields.stream().allMatch(FormatReader.Field::observes);
-        if (last && (addsUp || drafting)) {
+    boolean passesOver(String label, List<String> texts, double[] cells, long line, boolean last)
+            throws ImportException {
+        int[] larger = IntStream.of(numeric)
+                .filter(at -> Math.abs(cells[at]) > Math.abs(largest[at]))
+                .toArray();
+        boolean addsUp = IntStream.of(larger)
+                .anyMatch(at ->
+                        terms[at] > 2 && Math.abs(cells[at] - sums[at]) <= LABELLED_TOLERANCE * Math.abs(sums[at]));
+        // A firm called Total Wine has other text, and no amount above all the rest.
+        boolean isBorrower = larger.length == 0
+                && !label.matches("(?i)(grand )?totals?:?")
+                && texts.stream().filter(Totals::isWords).count() > 1;
+        if (last && (addsUp || (isDrafting() && !isBorrower))) {
             return true;
-        } else if (isLevel || (!addsUp && !last)) {
+        } else if (isLevel(label) || isBorrower || (!addsUp && !last)) {
             return false;
         }
-        throw new ImportException("line " + line + " looks like a line of totals or subtotals. Delete such lines");
+        throw new ImportException(
+                "line " + line + " looks like a line of totals, subtotals or averages. Delete such lines");
+    }
+
+    /** Whether a cell has words that the schema gives no meaning. */
+    boolean isRemark(String text) {
+        return isWords(text) && !isDrafting() && !isLevel(text);
+    }
+
+    private static boolean isWords(String text) {
+        return text.chars().anyMatch(Character::isLetter)
+                && !Decoders.isMissing(text, Column.Kind.NUMBER)
+                && !KindTally.isValue(text);
+    }
+
+    private boolean isLevel(String text) {
+        return fields.stream().anyMatch(field -> field.levels().contains(text));
+    }
+
+    private boolean isDrafting() {
+        return fields.stream().allMatch(FormatReader.Field::observes);
     }
 
     /** Wherever it stands, and whatever it is called, a total is as large as the rest of its column together. */

@@ -20,6 +20,9 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
             + ")(?<gap> )?)?(?<inner>[-−(])?(?<digits>[.,]?\\d++(?:[.,]\\d++|[ '’]\\d{3}){0,9}+)"
             + "(?<exponent>[eE][-+]?\\d{1,3})?(?<minus>-)?(?:(?<space> )?(?<after>" + UNIT + "))?(?<close>\\))?");
 
+    /** A spreadsheet's format for accounts shows 0 as a dash beside the currency's sign. */
+    private static final Pattern ACCOUNTING_ZERO = Pattern.compile("\\p{Lu}{0,3}\\p{Sc} ?-|- ?\\p{Sc}");
+
     private static final Pattern WITH_POINT = grouped('.', ',');
     private static final Pattern WITH_COMMA = grouped(',', '.');
 
@@ -37,6 +40,9 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
 
     /** Codes such as B2, LN-0017 and 945xx are no numbers. */
     static Optional<WrittenNumber> of(String text) {
+        if (ACCOUNTING_ZERO.matcher(text).matches()) {
+            return of(text.replace('-', '0'));
+        }
         Matcher form = FORM.matcher(text);
         if (!form.matches()) {
             return Optional.empty();

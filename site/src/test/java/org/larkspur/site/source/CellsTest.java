@@ -35,6 +35,8 @@ class CellsTest {
             R$ 12.50                           |                          | 12.5
             ($68.10)                           |                          | -68.1
             -$68                               |                          | -68
+            $ -                                |                          | 0
+            -   €                              |                          | 0
             12.50-                             |                          | -12.5
             −3                                 |                          | -3
             1.234                              |                          | 1.234
@@ -87,6 +89,13 @@ class CellsTest {
     void aCellThatLeavesADoubtIsRefusedWithItsRemedy(String usual, String other, String remedy) {
         assertThatThrownBy(() -> drafted((usual + (other == null ? "" : ";" + other)).split(";", -1)))
                 .hasMessageContainingAll("column 'x'", "in line", remedy);
+    }
+
+    @Test
+    void aFlagMayBeInASpreadsheetsLanguage() throws IOException {
+        write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"x\", \"kind\": \"boolean\"}]}");
+        write(folder.resolve("loans.csv"), "x\nWAHR\nFALSCH\n");
+        assertThat(Export.in(folder).column(0)).containsExactly(1.0, 0.0);
     }
 
     @Test

@@ -8,11 +8,13 @@ import static org.larkspur.site.source.Export.write;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,9 @@ class LayoutTest {
                 argumentSet("cleared rows", PLAIN.replace("Köln,8.25", ",,\n , ,\nKöln,8.25") + ",,\n"),
                 argumentSet("a count of rows", PLAIN + "\n(120 rows affected)\n\nCompletion time: 2024-03-31T10:00\n"),
                 argumentSet("a rule under the header", PLAIN.replace("note\n", "note\n----,------,----\n")),
+                argumentSet("psql's table", PLAIN.replace(",", " | ").replace("note\n", "note\n----+------+----\n")),
+                argumentSet("comments", "# made by a, b, c, d and e\n" + PLAIN),
+                argumentSet("parts joined into one", PLAIN.replace("Köln,8.25", "\uFEFFtown,amount,note\nKöln,8.25")),
                 argumentSet("a line of totals", PLAIN + ",,\nGrand Total,\"7,170.00\",\n"));
     }
 
@@ -76,6 +81,9 @@ class LayoutTest {
                         "line 6 looks like a line of totals"),
                 argumentSet("totals of other rows", PLAIN + "Total,9000,\n", "line 122 looks like a line of totals"),
                 argumentSet("a note", PLAIN + "Source: core system,,\n", "line 122 looks like a note"),
+                argumentSet("a note of one word", PLAIN + "Confidential,,\n", "line 122 looks like a note"),
+                argumentSet("two notes", PLAIN + "Made by Ann,,\nSource: core,,\n", "line 122 looks like a note"),
+                argumentSet("averages", PLAIN + "Average,59.75,\n", "line 122 looks like a line of totals"),
                 argumentSet("a count that is off", PLAIN + "(121 rows)\n", "say that it has 121 rows, but it has 120"),
                 argumentSet(
                         "two stray quotes",
@@ -108,6 +116,11 @@ class LayoutTest {
     }
 
     @Test
+    void aFirmCalledTotalIsABorrowerInTheLastRowToo() throws IOException {
+        assertThat(drafted("site", PLAIN + "Total Wine,7,ok\n").rows()).hasSize(121);
+    }
+
+    @Test
     void aBackslashEscapesQuotesButIsStillPartOfANull() throws IOException {
         Export export =
                 drafted("site", lines("key,town", 120, i -> i + (i < 60 ? ",\"Old \\\"Town\\\" \\\\\"" : ",\\N")));
@@ -129,6 +142,33 @@ class LayoutTest {
         assertThatThrownBy(() -> drafted("site", lines(row.replace("@", "0"), 60, i -> row.replace("@", "" + (i + 1)))))
                 .hasMessageContaining("a borrower's row")
                 .hasMessageNotContaining("7004829");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Ann Lee,-,rent", "Ann Lee,on file,1-Jan-2024", "0,1,rent"})
+    void anOddCellDoesNotMakeAHeaderOfTheFirstRow(String first) {
+        String last = first.substring(first.lastIndexOf(','));
+        assertThatThrownBy(() ->
+                        drafted("site", lines(first, 60, i -> "Borrower " + i + "," + i + last.replace("1-", "2-"))))
+                .hasMessageContaining("a borrower's row");
+    }
+
+    @Test
+    void columnsMayBeNumberedAsPandasDoesIt() throws IOException {
+        assertThat(drafted("site", lines(",0,1", 60, i -> i + "," + i + ".5," + i + ".25"))
+                        .rows())
+                .hasSize(60);
+        assertThatThrownBy(() -> drafted("flags", lines("0,1", 60, i -> i % 2 + "," + (1 - i % 2))))
+                .hasMessageContaining("a borrower's row");
+    }
+
+    @Test
+    void aKeyInCapitalsIsTheKeyOfOtherSitesWhicheverComesFirst() throws IOException {
+        Path upper = write(folder.resolve("a.csv"), "KEY,AMOUNT\n7,1\n");
+        Path lower = write(folder.resolve("b.csv"), "key,amount\n8,2\n");
+        Map<Path, SchemaFile> drafts = SchemaDraft.of(List.of(upper, lower), 50);
+        assertThat(Export.of(upper, drafts.get(upper)).rows()).isEqualTo(Map.of(7L, List.of(1.0)));
+        assertThat(Export.of(lower, drafts.get(lower)).rows()).isEqualTo(Map.of(8L, List.of(2.0)));
     }
 
     @Test
@@ -177,6 +217,25 @@ class LayoutTest {
         assertThatThrownBy(() -> Export.drafted(folder)).hasMessageContainingAll("not text in UTF-8", "\"encoding\"");
         write(folder.resolve("loans.format.json"), "{\"encoding\": \"windows-1252\"}");
         assertThat(Export.drafted(folder).columns().getFirst().levels()).contains("Köln");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE"})
+    void aByteOrderMarkOutranksTheSettingEvenWithinGzip(String encoding) throws IOException {
+        Path site = write(folder.resolve("site/loans.format.json"), "{\"encoding\": \"windows-1252\"}")
+                .getParent();
+        try (OutputStream bytes = new GZIPOutputStream(Files.newOutputStream(site.resolve("loans.csv.gz")))) {
+            bytes.write(("\uFEFF" + PLAIN).getBytes(Charset.forName(encoding)));
+        }
+        assertThat(Export.drafted(site)).isEqualTo(drafted("plain", PLAIN));
+    }
+
+    @Test
+    void utf16WithoutAMarkNeedsTheSetting() throws IOException {
+        Files.writeString(folder.resolve("loans.csv"), "key,a\n7,1\n", StandardCharsets.UTF_16LE);
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("\"encoding\"");
+        write(folder.resolve("loans.format.json"), "{\"encoding\": \"UTF-16LE\"}");
+        assertThat(Export.in(folder).rows()).containsOnlyKeys(7L);
     }
 
     @Test
