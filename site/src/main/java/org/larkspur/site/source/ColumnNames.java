@@ -20,6 +20,7 @@ final class ColumnNames {
     private static final int MAX_COLUMNS = 16_384;
     private static final int ROWS_COMPARED = 1000;
     private static final int CELLS_COMPARED = 200_000;
+    private static final int MOST_NUMBERED_BY_CHANCE = 3;
 
     /** As a spreadsheet shows them: $68,138.10, 12.5% or 01/27/2020. A range such as 30-59 is a likely name. */
     private static final Pattern FORMATTED_VALUE =
@@ -137,6 +138,9 @@ final class ColumnNames {
         reader.scan(fields, rows -> rows < ROWS_COMPARED && rows * fields.size() < CELLS_COMPARED);
         Predicate<String> recurs = name -> counts.get(name).containsKey(name);
         Set<String> numbered = numbered(reader.columns());
+        if (numbered.size() > MOST_NUMBERED_BY_CHANCE) {
+            return false;
+        }
         long weight = 0;
         for (String name : reader.columns()) {
             if (recurs.test(name)) {

@@ -73,6 +73,10 @@ final class KindTally {
     }
 
     private void notePoint(String plain) {
+        if (plain.indexOf('.') == plain.length() - 5 && WrittenDate.of(plain).isPresent()) {
+            // 01.2024 may be a month, and so shows nothing.
+            return;
+        }
         boolean doubtful = plain.indexOf('.') == plain.length() - 4
                 && WrittenNumber.of(plain).filter(WrittenNumber::hasTwoReadings).isPresent();
         (doubtful ? doubtfulMarks : decimalMarks).add('.');

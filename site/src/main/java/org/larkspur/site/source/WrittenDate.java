@@ -41,7 +41,7 @@ record WrittenDate(String year, int month, int day, boolean open, String time) {
             form(LONG_YEAR + "[-/ ]" + NAME + "[-/ ]" + DAY),
             form(NAME + "[-/ ]?" + YEAR),
             form(LONG_YEAR + "[-/ ]" + NAME),
-            form("(?<m>0?[1-9]|1[0-2])[-/]" + LONG_YEAR),
+            form("(?<m>0?[1-9]|1[0-2])[-/.]" + LONG_YEAR),
             form(LONG_YEAR + "[-/M](?<m>0[1-9]|1[0-2])"));
 
     /** Only the schema can tell it from a number. */

@@ -75,6 +75,7 @@ class CellsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             1,234                   |            | "decimal"
             1,5                     | 2.5        | "decimal"
+            @.5                     | 1,2.50     | is not a number with a decimal point
             01/02/2024              |            | "dates"
             13/01/2024;01/13/2024   | 01/02/2024 | "dates"
             31-JAN-24               |            | "first_year"
@@ -96,6 +97,16 @@ class CellsTest {
         write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"x\", \"kind\": \"boolean\"}]}");
         write(folder.resolve("loans.csv"), "x\nWAHR\nFALSCH\n");
         assertThat(Export.in(folder).column(0)).containsExactly(1.0, 0.0);
+    }
+
+    @Test
+    void aMonthWithAPointShowsNoDecimalPoint() throws IOException {
+        write(folder.resolve("loans.csv"), "month;amount\n02.2024;1.234\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("\"decimal\"");
+        write(folder.resolve("loans.format.json"), "{\"decimal\": \",\"}");
+        write(folder.resolve("loans.schema.json"), """
+                {"columns": [{"name": "month", "kind": "date"}, {"name": "amount", "kind": "number"}]}""");
+        assertThat(Export.in(folder).rows().values()).containsExactly(List.of(19754.0, 1234.0));
     }
 
     @Test

@@ -158,6 +158,9 @@ class LayoutTest {
         assertThat(drafted("site", lines(",0,1", 60, i -> i + "," + i + ".5," + i + ".25"))
                         .rows())
                 .hasSize(60);
+        assertThat(drafted("scores", lines("0,1,2,3", 60, i -> (i % 4 + ",").repeat(3) + i % 4))
+                        .rows())
+                .hasSize(60);
         assertThatThrownBy(() -> drafted("flags", lines("0,1", 60, i -> i % 2 + "," + (1 - i % 2))))
                 .hasMessageContaining("a borrower's row");
     }
