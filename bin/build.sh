@@ -49,6 +49,11 @@ run_maven() {
   fi
 }
 
+# Maven leaves the jar of an earlier release beside the one that it has just built.
+newest_jar() {
+  ls -t "$root/$1/target/larkspur-$1"-*.jar | sed -n 1p
+}
+
 collect_commands() {
   local staging=$builds/staging
   remove_unused_builds
@@ -58,7 +63,7 @@ collect_commands() {
   for jars in "$root"/{site,coordinator,cli}/target/lib; do
     mv -f "$jars"/*.jar "$staging"
   done
-  cp "$root"/cli/target/larkspur-cli-*.jar "$staging"
+  cp "$(newest_jar cli)" "$staging"
   mv "$staging" "$1"
 }
 
@@ -88,7 +93,7 @@ collect_spark() {
   rm -rf "$staging"
   mkdir -p "$staging/jars"
   mv -f "$root"/site-spark/target/lib/*.jar "$staging/jars"
-  cp "$root"/site-spark/target/larkspur-site-spark-*.jar "$staging/jars"
+  cp "$(newest_jar site-spark)" "$staging/jars"
   touch "$staging/RELEASE"
   mv "$staging" "$1"
 }
