@@ -54,7 +54,11 @@ final class KindTally {
         Kind kind = Decoders.kindOf(text);
         if (kind == Kind.TEXT) {
             text = Spelling.of(cell);
-            kind = text.chars().anyMatch(Character::isDigit) ? written(text) : Kind.TEXT;
+            kind = text.chars()
+                            .anyMatch(next ->
+                                    Character.isDigit(next) || Character.getType(next) == Character.CURRENCY_SYMBOL)
+                    ? written(text)
+                    : Kind.TEXT;
         } else if (kind == Kind.NUMBER && !decimalMarks.contains('.') && text.indexOf('.') >= 0) {
             notePoint(text);
         }
@@ -69,6 +73,10 @@ final class KindTally {
     }
 
     private void notePoint(String plain) {
+        if (plain.indexOf('.') == plain.length() - 5 && WrittenDate.of(plain).isPresent()) {
+            // 01.2024 may be a month, and so shows nothing.
+            return;
+        }
         boolean doubtful = plain.indexOf('.') == plain.length() - 4
                 && WrittenNumber.of(plain).filter(WrittenNumber::hasTwoReadings).isPresent();
         (doubtful ? doubtfulMarks : decimalMarks).add('.');
