@@ -82,6 +82,11 @@ class LevelCodesTest {
                 "r = h == 36",
                 "r = 0 != h",
                 "r = h == 2",
+                "r = t(h) == 36",
+                "r = ifelse(is.na(X), 0, X)[, 5] == 36",
+                "r = replace(target = h, pattern = NaN, replacement = 0) == 36",
+                "r = replace(target = h, pattern = NaN, replacement = 1) == 0",
+                "M = matrix(0, n, 2); M[, 2] = h; r = M[, 2] != 36",
                 "r = contains(target = h, pattern = 36)"
             })
     void arithmeticOnCodesIsRefused(String statements) {
@@ -103,8 +108,8 @@ class LevelCodesTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             sum(h == 'rent')                                     ; sum(h == 2)
-            sum(is.element(h, list('2', 'owner')))               ; sum(h != 2)
-            sum(is.element(h, list('rent', 'owner')))            ; sum(h < 3)
+            sum(is.element(h, list('2', '36 months')))               ; sum(h != 2)
+            sum(is.element(h, list('rent', '36 months')))            ; sum(h < 3)
             sum(is.element(h, 'rent'))                           ; sum(h == 2)
             table(h, m + 1, 3, 2)                                ; table(h, m + 1, 3, 2)
             colSums(table(seq(1, n), h))                         ; colSums(table(seq(1, n), h, n, 3))
@@ -136,6 +141,9 @@ class LevelCodesTest {
                 "r = colSums(outer(h, t(seq(1, 3)), '=='))",
                 "r = aggregate(target = h, groups = h, fn = 'count', ngroups = 3)",
                 "r = table(ifelse(is.na(h), 4, h), m + 1)",
+                "X = replace(target = X, pattern = NaN, replacement = 0); r = sum(X[, 5] == 0)",
+                "r = sum(replace(target = h, pattern = 1, replacement = -1) != -1)",
+                "r = sum(ifelse(m, 99, h) == 99) + sum(ifelse(m, 4 + m, h) == 5)",
                 "X[, 5] = h == 1; r = t(X) %*% X",
                 "M = matrix(0, n, 2); M[, 1] = h; M[, 1] = y; r = colSums(M)",
                 "C = removeEmpty(target = diag(m), margin = 'rows') %*% X; r = colMeans(C[, 1:4])"
@@ -193,7 +201,7 @@ class LevelCodesTest {
         holdings.replaceAll(held -> {
             List<Column> columns = new ArrayList<>(held.schema().columns());
             if (held.dataset().name().equals("X")) {
-                columns.set(4, new Column("home", Column.Kind.TEXT, List.of("owner", "rent", "2")));
+                columns.set(4, new Column("home", Column.Kind.TEXT, List.of("36 months", "rent", "2")));
             }
             return new Holding(
                     held.site(), held.dataset(), new Schema(columns), held.rows(), held.meanKey(), held.keys());

@@ -3,6 +3,7 @@ package org.larkspur.language.builtin;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -27,6 +28,7 @@ public final class LevelCodes {
     public static final Set<String> GROUPING_FUNCTIONS = Set.of("toOneHot", "confusionMatrix");
 
     private static final int MOST_COLUMNS_IN_A_MESSAGE = 8;
+    private static final Pattern NOT_DIGITS = Pattern.compile("\\D+");
     private static final String IS_TEXT = " text, and the codes of the levels would be taken for numbers";
 
     private LevelCodes() {}
@@ -90,22 +92,34 @@ public final class LevelCodes {
 
     /** {@code X[, "term"] == 36} is meant for the level "36" or "36 months", and not for the 36th. */
     private static void requireCode(Call call, Value coded, Value other) {
-        Value column = Conversions.unwrapped(coded);
-        List<String> levels = Naming.levelsOf(column);
-        if (levels.isEmpty() || !(Conversions.unwrapped(other) instanceof Central scalar && scalar.isScalar())) {
+        Labels labels = Labels.of(Conversions.unwrapped(coded));
+        Optional<Column> text = labels.only().or(labels.turned()::only).filter(TextColumns::holdsCodes);
+        if (text.isEmpty() || !(Conversions.unwrapped(other) instanceof Central scalar && scalar.isScalar())) {
             return;
         }
-        double number = call.graph().need(scalar).get(0, 0);
-        Column own = Labels.of(column).only().orElseThrow();
-        Optional<String> level = own.level(number);
-        String digits = Long.toString((long) number);
-        if (!Double.isNaN(number)
-                && (level.isEmpty() || (levels.contains(digits) && !level.get().equals(digits)))) {
+        String name = TextColumns.originOf(text.get());
+        Optional<List<String>> filled = call.graph().filledText().levelsOf(name);
+        List<String> levels = TextColumns.hasLostLevels(text.get())
+                ? filled.orElse(List.of())
+                : text.get().levels();
+        if (!levels.isEmpty() && isMistaken(call.graph().need(scalar).get(0, 0), levels, filled.isPresent())) {
             throw Errors.script(
-                    "column '%s' is text, and is compared with a number".formatted(own.name()),
+                    "column '%s' is text, and is compared with a number".formatted(name),
                     "Put the level in quotes. Its levels are %s. If you mean a level's position in the schema, write X[, \"%s\"] + 0."
-                            .formatted(Naming.some(levels), own.name()));
+                            .formatted(Naming.some(levels), name));
         }
+    }
+
+    /** A column that has been filled may hold any number, and most often 0 or the one after its last code. */
+    private static boolean isMistaken(double number, List<String> levels, boolean filled) {
+        String digits = Long.toString((long) number);
+        if (number >= 1 && number <= levels.size() && number == Math.rint(number)) {
+            return levels.contains(digits) && !levels.get((int) number - 1).equals(digits);
+        } else if (filled) {
+            return number > levels.size() + 1
+                    && levels.stream().flatMap(NOT_DIGITS::splitAsStream).anyMatch(digits::equals);
+        }
+        return !Double.isNaN(number);
     }
 
     /** {@code removeEmpty(target=diag(mask), margin="rows") %*% X}. A short pooled run writes that factor out. */

@@ -3,6 +3,8 @@ package org.larkspur.language.builtin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -85,7 +87,21 @@ final class TextColumns {
         for (Labels source : sources.toList()) {
             marked = marked(marked, source);
         }
+        noteFilled(call, operands, marked);
         return marked;
+    }
+
+    /** {@code replace} leaves a column its levels if the new number is below them. */
+    private static void noteFilled(Call call, List<Value> operands, Value result) {
+        boolean all = call.name().equals("replace") && call.number("replacement") < 1;
+        Set<String> lost = in(result)
+                .filter(TextColumns::hasLostLevels)
+                .map(TextColumns::originOf)
+                .collect(Collectors.toSet());
+        operands.stream()
+                .flatMap(TextColumns::in)
+                .filter(column -> !hasLostLevels(column) && (all || lost.contains(column.name())))
+                .forEach(call.graph().filledText()::add);
     }
 
     @SuppressWarnings("ReferenceEquality") // A plain truth value picks the operand itself.
@@ -102,11 +118,13 @@ final class TextColumns {
         }
         Span.Range down = rangeOf(call, rows, height(result));
         Span.Range across = rangeOf(call, cols, width(result));
-        return marked(
+        Value marked = marked(
                 result,
                 new Labels(
                         assigned(target.rows(), height(result), down, value.rows(), across.length() == width(result)),
                         assigned(target.cols(), width(result), across, value.cols(), down.length() == height(result))));
+        noteFilled(call, List.of(call.value("target"), call.value("value")), marked);
+        return marked;
     }
 
     private static Span.Range rangeOf(Call call, Span span, int extent) {

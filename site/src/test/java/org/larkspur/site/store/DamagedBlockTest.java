@@ -181,7 +181,9 @@ class DamagedBlockTest {
     private void write(double value) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(
-                    ByteBuffer.allocate(Double.BYTES).order(ByteOrder.LITTLE_ENDIAN).putDouble(0, value),
+                    ByteBuffer.allocate(Double.BYTES)
+                            .order(ByteOrder.LITTLE_ENDIAN)
+                            .putDouble(0, value),
                     ((long) DAMAGED_ROW * COLS + 1) * Double.BYTES);
         }
     }
@@ -197,12 +199,17 @@ class DamagedBlockTest {
         Verdict verdict = ask(fragment);
         assertThat(verdict).isInstanceOf(Cleared.class);
         if (verdict.answer() instanceof MomentTable table) {
-            double sum = IntStream.range(0, ROWS).mapToDouble(row -> cells.get(row, 1)).sum();
-            assertThat(table.cells().get(1, COLS) + ROWS * table.leftPivot().get(0, 1)).isEqualTo(sum);
+            double sum = IntStream.range(0, ROWS)
+                    .mapToDouble(row -> cells.get(row, 1))
+                    .sum();
+            assertThat(table.cells().get(1, COLS) + ROWS * table.leftPivot().get(0, 1))
+                    .isEqualTo(sum);
         } else {
             Fragment plain = fragment instanceof Fragment.KeptGramProduct kept ? kept.asCross() : fragment;
             assertThat(((Cells) verdict.answer()).values().values())
-                    .isEqualTo(((Cells) PlainEvaluator.evaluate(plain, Map.of(LOANS, cells))).values().values());
+                    .isEqualTo(((Cells) PlainEvaluator.evaluate(plain, Map.of(LOANS, cells)))
+                            .values()
+                            .values());
         }
     }
 }
