@@ -77,14 +77,14 @@ public final class Certificate {
         return scale * stack.sums().sum(col);
     }
 
-    /** As {@link CellEvidence#likelySize}, but from the batches' sums, which makes it several times too small. */
+    /** As {@link CellEvidence#likelySize}, with each batch's sum for a term. */
     double likelySize(int column) {
         int col = columns.positions()[column];
         double scale = Math.abs(columns.scales()[column]);
         if (rows == 0 || col < 0) {
             return scale * weights.likelySize();
         }
-        return scale * stack.sums().mass(col) / Math.sqrt((double) rows);
+        return scale * stack.sums().mass(col) / Math.sqrt((double) stack.batches());
     }
 
     private long contributing(int column, double margin) {

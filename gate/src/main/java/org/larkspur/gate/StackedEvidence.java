@@ -37,6 +37,7 @@ public final class StackedEvidence {
 
     private volatile boolean paired;
     private long rows;
+    private long batches;
 
     /** @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends */
     public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
@@ -101,6 +102,7 @@ public final class StackedEvidence {
         private void closeBatch() {
             synchronized (StackedEvidence.this) {
                 sums.closeBatch(batch, batchWeight, ownWeights.mass());
+                batches += batchRows > 0 ? 1 : 0;
             }
             batchRows = 0;
             batchWeight = 0;
@@ -134,6 +136,7 @@ public final class StackedEvidence {
         sums.merge(other.sums);
         weights.merge(other.weights);
         rows += other.rows;
+        batches += other.batches;
         sample.merge(other.sample);
         if (rawSample != null) {
             rawSample.merge(other.rawSample);
@@ -171,5 +174,9 @@ public final class StackedEvidence {
 
     long rows() {
         return rows;
+    }
+
+    long batches() {
+        return batches;
     }
 }

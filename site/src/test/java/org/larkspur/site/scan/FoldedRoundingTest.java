@@ -7,10 +7,13 @@ import static org.larkspur.site.scan.Lender.*;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +149,25 @@ class FoldedRoundingTest {
                         .reduce(BigDecimal.ZERO, BigDecimal::add);
                 assertThat(found[col]).isCloseTo(exact.doubleValue(), within(1e-11));
             }
+        }
+    }
+
+    /** A centred flag has two terms, whose roundings add up. The accuracy check allows for that only by the size that it is told. */
+    @Test
+    void aWideSumThatCancelsIsToldToBeAsLargeAsANarrowOne(@TempDir Path spill) {
+        int rows = 50_000;
+        List<Integer> order = new ArrayList<>(IntStream.range(0, rows).boxed().toList());
+        Collections.shuffle(order, random);
+        try (Lender other =
+                new Lender(Map.of(LOANS, table(rows, 8, (row, _) -> order.get(row) % 10 < 7 ? 1 : 0)), spill)) {
+            RowExpr centred = zip(other.read(LOANS), SUBTRACT, 0.7);
+            ToDoubleFunction<RowExpr> told = summed -> ((Cells) other.answer(new Fragment.Sums(EVERYONE, summed)))
+                    .cancelled()
+                    .orElseThrow()
+                    .get(0, 0);
+
+            assertThat(told.applyAsDouble(centred) / told.applyAsDouble(centred.select(0)))
+                    .isBetween(0.5, 2.0);
         }
     }
 
