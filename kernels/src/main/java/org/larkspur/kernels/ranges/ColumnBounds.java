@@ -12,6 +12,7 @@ import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 
 /**
@@ -59,6 +60,20 @@ public final class ColumnBounds {
         return Optional.of(
                         Arrays.stream(bounds[step]).mapToDouble(Bound::radius).toArray())
                 .filter(radii -> Arrays.stream(radii).allMatch(Double::isFinite));
+    }
+
+    /** Cells that tie for a row's extreme make no kink. But bounded products are rounded otherwise, and may tie where the script's do not. */
+    static boolean hasRivals(RowExpr node, RangedMatrix cells, RangedMatrix result) {
+        return node.op() instanceof RowOp.Fold(RowFold function)
+                && (function == RowFold.MIN || function == RowFold.MAX)
+                && IntStream.range(0, result.size())
+                        .anyMatch(row -> result.full().get(row).isOpen()
+                                && IntStream.range(row * cells.cols(), (row + 1) * cells.cols())
+                                                .filter(cell -> cells.full()
+                                                        .get(cell)
+                                                        .meets(result.full().get(row)))
+                                                .count()
+                                        > 1);
     }
 
     private IntFunction<Bound> ruleFor(int at, Function<RowOp.Source, double[]> sizes) {

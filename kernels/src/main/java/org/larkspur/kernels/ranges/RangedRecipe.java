@@ -294,7 +294,9 @@ public final class RangedRecipe {
                 step.inputs().stream().map(input -> values[input]).toArray(RangedMatrix[]::new);
         values[at] = apply(node, inputs, broadcasts[at], rows);
         values[at] = followingZeros(at, inputs, values[at], withLooseZeros);
-        if (check.scope() == RangeCheck.Scope.FULL && (meetsPole(at, values[at].value()) || isLongProduct(node))) {
+        if (check.scope() == RangeCheck.Scope.FULL
+                ? meetsPole(at, values[at].value()) || isLongProduct(node)
+                : coarse && ColumnBounds.hasRivals(node, inputs[0], values[at])) {
             values[at] = RangedMatrix.anything(values[at].value());
         }
         if (sampled != null && !values[at].isExact()) {

@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.kernels.dense.Cellwise;
 
 /** A recipe whose wide steps are bounded beforehand misses nothing that the same recipe finds row by row. */
@@ -120,6 +121,20 @@ class ColumnBoundsTest {
 
             assertThat(recipe.hasNoKink(roots(recipe))).isEqualTo(threshold != tied);
             assertThat(recipe.leaves()).containsExactly(score);
+        }
+    }
+
+    /** Row by row they may be a last place apart, which is a kink. */
+    @Test
+    void scoresThatTieForARowsMaximumAreInDoubt() {
+        cells = drawn(ROWS, COLS);
+        Matrix weights = drawn(COLS, 2);
+        for (boolean tied : new boolean[] {false, true}) {
+            Matrix factor = Cellwise.tabulate(COLS, 2, (row, col) -> weights.get(row, tied ? 0 : col));
+            RangedRecipe recipe =
+                    coarse(checkOf(X.times(factor).fold(RowFold.MAX), 1e-15)).orElseThrow();
+
+            assertThat(recipe.hasNoKink(roots(recipe))).isEqualTo(!tied);
         }
     }
 
