@@ -225,6 +225,12 @@ class ReorderedArithmeticTest {
         scripts.assertRight(withBalancedColumns() + "B = " + value);
     }
 
+    /** Whole terms cannot be told from fractions with a whole sum, which a balance would round. */
+    @Test
+    void aWholeSumBesideAHugeBalanceIsNeverWrong() throws InterruptedException {
+        assertRightOrRefused(withBalancedColumns() + "B = sum(huge + round(z))");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
