@@ -15,6 +15,9 @@ public final class SwingingCells {
 
     private static final int SWINGS = 16;
 
+    /** In place of the swings of a cell that has been given its series, or for which there was no room. */
+    private static final byte PICKED = SWINGS + 1;
+
     /** A change below this share of the matrix's largest cell may be all rounding, which swings too. */
     private static final double LEAST_SHARE = 0x1p-40;
 
@@ -32,6 +35,9 @@ public final class SwingingCells {
 
         /** How many each cell has had, with the sign of the last. */
         private byte[] swings;
+
+        /** Null for a cell that is not followed. */
+        private Waypoints.Series[] series;
     }
 
     private final Map<Operation, Cells> operations = new HashMap<>();
@@ -50,6 +56,7 @@ public final class SwingingCells {
                 watched += cells.length;
                 its.last = cells.clone();
                 its.swings = new byte[cells.length];
+                its.series = new Waypoints.Series[cells.length];
             }
             return;
         }
@@ -61,8 +68,13 @@ public final class SwingingCells {
             int swings = Math.abs(its.swings[i]);
             double step = cells[i] - its.last[i];
             if (swings == SWINGS) {
-                waypoints.note(line, operator, value, i);
-            } else if (step * its.swings[i] <= 0
+                its.series[i] = waypoints.seriesOf(line, operator, cells.length, i).orElse(null);
+                its.swings[i] = PICKED;
+            }
+            if (its.series[i] != null) {
+                waypoints.note(its.series[i], cells, i, i + 1);
+            } else if (swings < SWINGS
+                    && step * its.swings[i] <= 0
                     && Math.abs(step) > Math.max(LEAST_SWING * Math.abs(cells[i]), LEAST_SHARE * largest)) {
                 its.swings[i] = (byte) (step > 0 ? swings + 1 : -swings - 1);
             }

@@ -3,6 +3,7 @@ package org.larkspur.language;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
@@ -39,17 +40,21 @@ public final class Waypoints {
     /** @param cell counted from 0, or {@link #ALL_CELLS} */
     private record Operation(int line, String operator, int cells, int cell) {}
 
-    private static final class Series {
+    /** The points of one operation, or of one of its cells. */
+    static final class Series {
         private double[] points = new double[4];
         private int count;
+
+        /** A power of two. */
         private long turnsToAPoint = 1;
+
         private long turns;
         private double largest;
         private double lately;
 
         /** Returns how many points were added. */
-        int add(double projection) {
-            long within = turns++ % turnsToAPoint;
+        private int add(double projection) {
+            long within = turns++ & (turnsToAPoint - 1);
             if (within != 0) {
                 points[count - 1] += weightOf(within) * projection;
                 return 0;
@@ -98,27 +103,28 @@ public final class Waypoints {
 
     /** Whole numbers are left out, since they are counters as a rule. But a value that settles on one has not died away. */
     public void note(int line, String operator, Matrix value) {
-        note(new Operation(line, operator, value.values().length, ALL_CELLS), value.values());
+        double[] cells = value.values();
+        seriesOf(line, operator, cells.length, ALL_CELLS).ifPresent(its -> note(its, cells, 0, cells.length));
     }
 
-    /** One cell of an operation, which is then measured by its own size. */
-    void note(int line, String operator, Matrix value, int cell) {
-        note(new Operation(line, operator, value.values().length, cell), value.values()[cell]);
+    /** Empty if there is no room for another. A single cell's series is measured by its own size. */
+    Optional<Series> seriesOf(int line, String operator, int cells, int cell) {
+        return Optional.ofNullable(series.computeIfAbsent(
+                new Operation(line, operator, cells, cell),
+                _ -> series.size() == MOST_OPERATIONS ? null : new Series()));
     }
 
-    private void note(Operation operation, double... cells) {
-        if (series.size() == MOST_OPERATIONS && !series.containsKey(operation)) {
-            return;
-        }
-        Series its = series.computeIfAbsent(operation, _ -> new Series());
-        if (cells.length == 1 && Math.abs(cells[0] - Math.rint(cells[0])) <= NEARLY_WHOLE * Math.abs(cells[0])) {
-            its.lately = Math.max(its.lately, Math.abs(cells[0]));
+    /** Adds a turn, whose value is the given stretch of the cells. */
+    void note(Series its, double[] cells, int from, int to) {
+        if (to - from == 1 && isNearlyWhole(cells[from])) {
+            its.lately = Math.max(its.lately, Math.abs(cells[from]));
             return;
         }
         double projection = 0;
         double squares = 0;
         double weight = 1 - GOLDEN_RATIO;
-        for (double cell : cells) {
+        for (int i = from; i < to; i++) {
+            double cell = cells[i];
             weight += weight < 1 - GOLDEN_RATIO ? GOLDEN_RATIO : GOLDEN_RATIO - 1;
             projection += Double.isFinite(cell) ? cell * (2 * weight - 1) : 0;
             squares += Double.isFinite(cell) ? cell * cell : 0;
@@ -135,6 +141,10 @@ public final class Waypoints {
                 noted -= each.count > roomOfEach ? each.halve() : 0;
             }
         }
+    }
+
+    private static boolean isNearlyWhole(double value) {
+        return Math.abs(value - Math.rint(value)) <= NEARLY_WHOLE * Math.abs(value);
     }
 
     /** Whether the other run has been far from anywhere that this one was. */
