@@ -1,5 +1,6 @@
 package org.larkspur.language.builtin;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +62,13 @@ public final class Call {
     }
 
     List<Value> all() {
-        return Stream.of(operands).filter(Objects::nonNull).toList();
+        List<Value> given = new ArrayList<>(operands.length);
+        for (Value operand : operands) {
+            if (operand != null) {
+                given.add(operand);
+            }
+        }
+        return given;
     }
 
     Central central(String parameter) {

@@ -36,7 +36,7 @@ public final class LevelCodes {
     }
 
     public static void requireNoArithmetic(Call call) {
-        if (call.all().stream().noneMatch(TextColumns::isIn)) {
+        if (!TextColumns.isInAny(call.all())) {
             return;
         }
         List<String> columns = takenForNumbers(call).stream()

@@ -45,8 +45,13 @@ public final class Naming {
     @SuppressWarnings("ReferenceEquality") // An operand's own list of names has been charged for already.
     public static Value of(Call call, Value result) {
         List<Value> operands = call.name().endsWith("bind") ? Rearranging.parts(call) : call.all();
-        List<Labels> given = operands.stream().map(Labels::of).toList();
-        if (given.stream().allMatch(Labels::isEmpty)) {
+        List<Labels> given = new ArrayList<>(operands.size());
+        boolean hasNames = false;
+        for (Value operand : operands) {
+            given.add(Labels.of(operand));
+            hasNames |= !given.getLast().isEmpty();
+        }
+        if (!hasNames) {
             return result;
         }
         Labels first = given.getFirst();
@@ -82,7 +87,7 @@ public final class Naming {
         Value named = TextColumns.after(call, operands, result, labels.on(result));
         for (List<Column> axis :
                 List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
-            if (given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
+            if (!axis.isEmpty() && given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
                 call.graph().meter().allocate(Labels.cellsOf(axis));
             }
         }
@@ -183,6 +188,9 @@ public final class Naming {
 
     /** A text column that has been transposed is a row, and has its levels there. */
     private static List<List<String>> unlikeLevels(List<Value> operands) {
+        if (!TextColumns.isInAny(operands)) {
+            return List.of();
+        }
         List<List<String>> ofColumns = unlikeLevels(operands, Labels::cols);
         return ofColumns.isEmpty() ? unlikeLevels(operands, Labels::rows) : ofColumns;
     }
@@ -348,12 +356,9 @@ public final class Naming {
 
     /** After arithmetic, codes no longer stand for levels. */
     static List<Column> plain(List<Column> axis) {
-        for (Column column : axis) {
-            if (column.kind() != Column.Kind.NUMBER) {
-                return axis.stream().map(each -> Column.number(each.name())).toList();
-            }
-        }
-        return axis;
+        return Labels.areAllNumbers(axis)
+                ? axis
+                : axis.stream().map(each -> Column.number(each.name())).toList();
     }
 
     private static Items texts(Call call, Stream<String> strings) {

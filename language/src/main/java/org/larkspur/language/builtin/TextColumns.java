@@ -52,8 +52,18 @@ final class TextColumns {
     }
 
     static boolean isIn(Value value) {
-        return (value instanceof Items || !Labels.of(value).isEmpty())
+        return (value instanceof Items || !Labels.of(value).areAllNumbers())
                 && in(value).findAny().isPresent();
+    }
+
+    /** It is asked before and after every operation, so it takes no stream. */
+    static boolean isInAny(List<Value> values) {
+        for (Value value : values) {
+            if (isIn(value)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether, cell by cell, codes meet only codes. */
@@ -69,7 +79,7 @@ final class TextColumns {
 
     /** The result of a built-in, with the columns marked that have got an operand's codes. */
     static Value after(Call call, List<Value> operands, Value result, Value named) {
-        if (operands.stream().noneMatch(TextColumns::isIn)) {
+        if (!isInAny(operands)) {
             return named;
         }
         Stream<Labels> all = operands.stream().map(Conversions::unwrapped).map(Labels::of);

@@ -11,6 +11,20 @@ public record Labels(List<Column> rows, List<Column> cols) {
 
     private static final int CELLS_OF_A_NAME = 4;
 
+    public Labels {
+        rows = NamedAxis.of(rows);
+        cols = NamedAxis.of(cols);
+    }
+
+    /** Whether no column is a truth value, a date or text. It takes no time for the axis of a value. */
+    public static boolean areAllNumbers(List<Column> axis) {
+        return NamedAxis.of(axis).areAllNumbers();
+    }
+
+    public boolean areAllNumbers() {
+        return areAllNumbers(rows) && areAllNumbers(cols);
+    }
+
     public static Labels of(Value value) {
         return switch (value) {
             case Central central -> central.labels();
