@@ -33,8 +33,11 @@ final class BalancedCells {
             rightSizes[col] = typical(lastRow, col, symmetric ? cells.get(col, col) : 0);
         }
         for (int row = 0; row < lastRow; row++) {
-            for (int col = 0; col < lastCol && !rowsWithAny.get(row); col++) {
-                rowsWithAny.set(row, sizeOf(row, col) > 0);
+            for (int col = 0; col < lastCol; col++) {
+                if (sizeOf(row, col) > 0) {
+                    rowsWithAny.set(row);
+                    break;
+                }
             }
         }
     }
@@ -52,8 +55,11 @@ final class BalancedCells {
     /** Zero unless the cell has balanced. */
     private double sizeOf(int row, int col) {
         double cell = cells.get(row, col);
+        if (cell != Math.rint(cell)) {
+            return 0;
+        }
         double size = Math.max(toldOf(row, col), leftSizes[row] * rightSizes[col] * rootOfWeight);
-        return cell == Math.rint(cell) && Double.isFinite(size) && SafeRange.cancels(cell, size) ? size : 0;
+        return Double.isFinite(size) && SafeRange.cancels(cell, size) ? size : 0;
     }
 
     /** Adds the sizes of a row's balanced cells, times a coefficient, to those for each column. */

@@ -313,24 +313,25 @@ public final class Bilinear {
             }
             GramTable table = unpatched.next();
             boolean notesZeros = !rounding.isExact() || canBeCounted.test(block.needs);
+            RowSizes.Size[] firsts = notesZeros ? table.sizesOf(first, true) : null;
+            RowSizes.Size[] seconds = notesZeros ? table.sizesOf(block.second(), false) : null;
             table.contract(
                     first,
                     block.second(),
                     part != Part.WHOLE,
                     !rounding.isExact(),
-                    notesZeros ? notingZeros(number, table, sink, found) : sink);
+                    notesZeros ? notingZeros(number, firsts, seconds, table.rootOfWeight(), sink, found) : sink);
             if (!rounding.isExact()) {
                 table.balancesBetween(first, block.second(), part != Part.WHOLE, (i, j, size) -> {
-                    LinePair pair = new LinePair(number, i, j);
-                    if (size > 0 && found.containsKey(pair)) {
-                        spreadsOfZeros.put(pair, size);
+                    if (size > 0 && found.containsKey(new LinePair(number, i, j))) {
+                        spreadsOfZeros.put(new LinePair(number, i, j), size);
                     } else {
                         balances[cellOf(block, i, j)] += size;
                     }
                 });
                 boolean hasSquares = block.leftTerm.atom().equals(block.rightTerm.atom());
-                leftSizes.add(block.leftTerm, table.sizesOf(block.left, !block.swapped), hasSquares);
-                rightSizes.add(block.rightTerm, table.sizesOf(block.right, block.swapped), hasSquares);
+                leftSizes.add(block.leftTerm, block.swapped ? seconds : firsts, hasSquares);
+                rightSizes.add(block.rightTerm, block.swapped ? firsts : seconds, hasSquares);
             }
             boolean inDoubt = table.mayHaveVanished(first, block.second(), part != Part.WHOLE);
             boolean believed = inDoubt && !hasFallback && block.premisesSettleItsZeros();
@@ -398,12 +399,10 @@ public final class Bilinear {
 
     /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
     private GramTable.CellSink notingZeros(
-            int number, GramTable table, GramTable.CellSink sink, Map<LinePair, ExactZeros.Zero> found) {
+            int number, RowSizes.Size[] firsts, RowSizes.Size[] seconds, double rootOfWeight, GramTable.CellSink sink, Map<LinePair, ExactZeros.Zero> found) {
         Block block = blocks.get(number);
-        RowSizes.Size[] firsts = table.sizesOf(block.first(), true);
-        RowSizes.Size[] seconds = table.sizesOf(block.second(), false);
         return (i, j, value, pivots, fractional) -> {
-            double size = firsts[i].added() * seconds[j].added() * table.rootOfWeight();
+            double size = firsts[i].added() * seconds[j].added() * rootOfWeight;
             if (size > 0 && Double.isFinite(size) && (value == 0 || SafeRange.cancels(value, size))) {
                 LinearColumn first = block.first()[i];
                 LinearColumn second = block.second()[j];

@@ -16,17 +16,20 @@ public final class GramTable {
     static final double LARGEST_HARMLESS_SCALE = 0x1p80;
 
     private final double[] cells;
-    private final Optional<Matrix> balances;
     private final BalancedCells balanced;
     private final int width;
     private final Axis left;
     private final Axis right;
     private final boolean symmetric;
     private final boolean weighted;
+    private final TypicalCells[] leftCells;
+    private final TypicalCells[] rightCells;
+
+    /** What the table tells of one column: how far its mean is from its pivot, and the rest as in {@link RowSizes.Size}. */
+    private record TypicalCells(double beyondPivot, double deviation, double balanced) {}
 
     /** @param balances the size of the terms of each whole cell that has cancelled */
     public GramTable(Coverage coverage, MomentTable table, Optional<Matrix> balances) {
-        this.balances = balances;
         // With no weight to underflow, a table of zeros is an empty cohort's.
         boolean isEmpty =
                 coverage.key().weight().equals(RowExpr.ONE) && table.cells().isZero();
@@ -37,6 +40,8 @@ public final class GramTable {
         this.symmetric = coverage.key().left().equals(coverage.key().right());
         this.balanced = new BalancedCells(table.cells(), balances, symmetric);
         this.weighted = !coverage.key().weight().equals(RowExpr.ONE);
+        this.leftCells = typicalCells(true, balances);
+        this.rightCells = typicalCells(false, balances);
     }
 
     /** A cell that is out of range is treated as withheld, so whatever needs it is taken from the rows. */
@@ -78,14 +83,21 @@ public final class GramTable {
                     (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
             return;
         }
-        double[] offsets = Arrays.stream(second).mapToDouble(right::offsetOf).toArray();
-        double[] terms = Arrays.stream(second).mapToDouble(right::termsOf).toArray();
-        double[] norms = Arrays.stream(second).mapToDouble(this::normOf).toArray();
+        double[] offsets = new double[second.length];
+        double[] terms = new double[second.length];
+        double[] norms = new double[second.length];
         boolean[] fractions = new boolean[second.length];
-        IntStream.range(0, second.length).forEach(j -> fractions[j] = right.hasFractions(second[j]));
-        double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
         double[] totals = new double[second.length];
-        Arrays.setAll(totals, j -> dot(second[j], offsets[j], ofOnes));
+        double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
+        for (int j = 0; j < second.length; j++) {
+            offsets[j] = right.offsetOf(second[j]);
+            terms[j] = right.termsOf(second[j]);
+            norms[j] = normOf(second[j]);
+            fractions[j] = right.hasFractions(second[j]);
+            totals[j] = dot(second[j], offsets[j], ofOnes);
+        }
+        // The compiler vectorizes a loop only if it reads and writes all its arrays at one index, so each row is copied.
+        double[] row = new double[width];
         double[] sums = new double[width];
         double[] rounded = new double[width];
         for (int i = 0; i < first.length; i++) {
@@ -93,16 +105,23 @@ public final class GramTable {
             Arrays.fill(rounded, 0);
             LinearColumn line = first[i];
             for (int e = 0; e < line.index().length; e++) {
-                addRow(left.position[line.index()[e]], line.coef()[e], sums);
-                if (sizesTerms && line.coef()[e] % 1 != 0) {
-                    addSizes(left.position[line.index()[e]], line.coef()[e], rounded);
+                int at = left.position[line.index()[e]];
+                double coef = line.coef()[e];
+                System.arraycopy(cells, at * width, row, 0, width);
+                // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap
+                // is NaN, on either side, and the columns' sums show the gaps.
+                if (coef != 0 || !Double.isFinite(row[right.ones()])) {
+                    addRow(row, coef, sums);
+                }
+                if (sizesTerms && !isWhole(coef)) {
+                    addSizes(row, coef, rounded);
                 }
             }
             double offset = left.offsetOf(line);
             double ownTerms = left.termsOf(line);
             double ownNorm = normOf(line);
             boolean ownFractions = left.hasFractions(line);
-            addRow(left.ones(), offset, sums);
+            addRow(ofOnes, offset, sums);
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 // The script's rows would each have been rounded at the size of their terms, alike or at random.
                 double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
@@ -206,9 +225,8 @@ public final class GramTable {
     /** @param first whether the lines are over the table's left atom */
     RowSizes.Size[] sizesOf(LinearColumn[] lines, boolean first) {
         Axis axis = first ? left : right;
-        IntToDoubleFunction sumOfColumn = first ? this::leftSum : this::rightSum;
+        TypicalCells[] typical = first ? leftCells : rightCells;
         RowSizes.Size[] sizes = new RowSizes.Size[lines.length];
-        double weight = cells[cells.length - 1];
         for (int i = 0; i < lines.length; i++) {
             LinearColumn line = lines[i];
             double added = Math.abs(line.offset());
@@ -217,14 +235,11 @@ public final class GramTable {
             double balanced = 0;
             for (int e = 0; e < line.index().length; e++) {
                 int at = axis.position[line.index()[e]];
-                double beyondPivot = sumOfColumn.applyAsDouble(line.index()[e]) / weight;
+                double beyondPivot = typical[at].beyondPivot;
                 added += line.mass()[e] * Math.abs(axis.pivot[at] + beyondPivot - line.shift()[e]);
                 mean += line.coef()[e] * beyondPivot;
-                // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
-                double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
-                spread += Math.abs(line.coef()[e] * deviation);
-                double ofSigns = beyondPivot == 0 && isBalanced(at, first) ? rootOfWeight() : 0;
-                balanced += Math.abs(line.coef()[e]) * Math.max(ofSigns, toldBalance(at, first));
+                spread += Math.abs(line.coef()[e] * typical[at].deviation);
+                balanced += Math.abs(line.coef()[e]) * typical[at].balanced;
             }
             sizes[i] = new RowSizes.Size(added, mean, spread, balanced);
         }
@@ -236,9 +251,19 @@ public final class GramTable {
         return Math.sqrt(Math.abs(cells[cells.length - 1]));
     }
 
-    private double toldBalance(int at, boolean first) {
-        return balances.map(sizes -> first ? sizes.get(at, right.ones()) : sizes.get(left.ones(), at))
-                .orElse(0.0);
+    private TypicalCells[] typicalCells(boolean first, Optional<Matrix> balances) {
+        TypicalCells[] typical = new TypicalCells[(first ? left : right).ones()];
+        double weight = cells[cells.length - 1];
+        for (int at = 0; at < typical.length; at++) {
+            int sum = first ? at * width + right.ones() : left.ones() * width + at;
+            double beyondPivot = cells[sum] / weight;
+            // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
+            double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
+            double ofSigns = beyondPivot == 0 && isBalanced(at, first) ? rootOfWeight() : 0;
+            double told = balances.isPresent() ? balances.get().values()[sum] : 0;
+            typical[at] = new TypicalCells(beyondPivot, deviation, Math.max(ofSigns, told));
+        }
+        return typical;
     }
 
     /** Of a column that adds up to its pivot exactly: whether that is zero although its cells are not, and no squares tell their size. */
@@ -274,21 +299,21 @@ public final class GramTable {
         return Double.isFinite(squares) ? Math.sqrt(squares) : 0;
     }
 
-    private void addRow(int row, double factor, double[] sums) {
-        // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap is NaN,
-        // on either side, and the columns' sums show the gaps.
-        int first = row * width;
-        if (factor != 0 || row == left.ones() || !Double.isFinite(cells[first + right.ones()])) {
-            for (int col = 0; col < sums.length; col++) {
-                sums[col] += factor * cells[first + col];
-            }
+    private static void addRow(double[] row, double factor, double[] sums) {
+        for (int col = 0; col < sums.length; col++) {
+            sums[col] += factor * row[col];
         }
     }
 
-    private void addSizes(int row, double factor, double[] sizes) {
+    private static void addSizes(double[] row, double factor, double[] sizes) {
         for (int col = 0; col < sizes.length; col++) {
-            sizes[col] += Math.abs(factor * cells[row * width + col]);
+            sizes[col] += Math.abs(factor * row[col]);
         }
+    }
+
+    /** As {@code value % 1 == 0}, which is slow. */
+    private static boolean isWhole(double value) {
+        return value - Math.rint(value) == 0;
     }
 
     /** Where they cancel, what is left is a few of their last places. It may well be the same under a perturbed run's coefficients. */
@@ -297,7 +322,7 @@ public final class GramTable {
         for (int e = 0; e < line.index().length; e++) {
             int at = right.position[line.index()[e]];
             double coef = line.coef()[e];
-            size += Math.abs(coef) * Math.max(roundedInSums[at], coef % 1 == 0 ? 0 : Math.abs(sums[at]));
+            size += Math.abs(coef) * Math.max(roundedInSums[at], isWhole(coef) ? 0 : Math.abs(sums[at]));
         }
         return Double.isFinite(size) ? size : 0;
     }
@@ -340,8 +365,12 @@ public final class GramTable {
 
         /** Whether a row that equals the pivots has fractions in the line's columns, or in its value. */
         boolean hasFractions(LinearColumn line) {
-            return offsetOf(line) % 1 != 0
-                    || Arrays.stream(line.index()).anyMatch(col -> pivot[position[col]] % 1 != 0);
+            for (int col : line.index()) {
+                if (!isWhole(pivot[position[col]])) {
+                    return true;
+                }
+            }
+            return !isWhole(offsetOf(line));
         }
 
         /** The line's value in a row that equals the pivots. */

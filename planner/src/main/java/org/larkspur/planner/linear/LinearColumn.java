@@ -71,12 +71,15 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
 
     /** Whole numbers are exact, unless they have cancelled: the script's terms were each rounded in the row. */
     LinearColumn disturbed(Rounding rounding) {
+        if (isUnscaled() && offset == 0 && !SafeRange.cancels(coef[0], mass[0])) {
+            return this;
+        }
         double[] rounded = new double[coef.length];
-        Arrays.setAll(
-                rounded,
-                i -> SafeRange.cancels(coef[i], mass[i])
-                        ? rounding.disturb(coef[i], mass[i])
-                        : disturbed(coef[i], rounding));
+        for (int i = 0; i < rounded.length; i++) {
+            rounded[i] = SafeRange.cancels(coef[i], mass[i])
+                    ? rounding.disturb(coef[i], mass[i])
+                    : disturbed(coef[i], rounding);
+        }
         // Several terms are rounded before the offset is added, and it may take off most of their sum.
         double level = index.length > 1 ? rounding.disturb(offset, Math.abs(offset)) : disturbed(offset, rounding);
         return new LinearColumn(index, rounded, mass, shift, level);
@@ -113,6 +116,9 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
                 mass[at] += Math.abs(factor) * line.mass[i];
                 offset += factor * line.coef[i] * (shift[at] - line.shift[i]);
             }
+        }
+        if (used == most) {
+            return new LinearColumn(index, coef, mass, shift, offset);
         }
         return new LinearColumn(
                 Arrays.copyOf(index, used),
