@@ -3,7 +3,6 @@ package org.larkspur.accuracy.ranges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -53,11 +52,12 @@ final class Poles {
             Sign sign = signOf(node, inputs);
             boolean isLink = inputs.stream().anyMatch(Shape::isLink)
                     || (carries[at] && node.op() instanceof RowOp.Unary unary && POSITIVE.contains(unary.function()));
-            boolean cancels = holdsZero(step)
+            boolean holdsZero = holdsZero(step);
+            boolean cancels = holdsZero
                     || (sign != Sign.POSITIVE
                             && (inputs.stream().anyMatch(Shape::mayCancel)
                                     || (sign == Sign.ANY && adds(node) && !isLink)));
-            shapes[at] = new Shape(holdsZero(step) ? Sign.ANY : sign, rounded[at] && cancels, isLink);
+            shapes[at] = new Shape(holdsZero ? Sign.ANY : sign, rounded[at] && cancels, isLink);
         }
         return false;
     }
@@ -86,8 +86,12 @@ final class Poles {
 
     private static boolean holdsZero(RangeCheck.Step step) {
         Matrix ends = step.ends();
-        return IntStream.range(0, ends.cols())
-                .anyMatch(cell -> new Range(ends.get(0, cell), ends.get(1, cell)).holds(0));
+        for (int cell = 0; cell < ends.cols(); cell++) {
+            if (new Range(ends.get(0, cell), ends.get(1, cell)).holds(0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static Sign signOf(RowExpr node, List<Shape> inputs) {
@@ -114,7 +118,13 @@ final class Poles {
     }
 
     private static Sign signOf(Matrix cells) {
-        double least = Arrays.stream(cells.values()).min().orElse(0);
-        return least > 0 ? Sign.POSITIVE : least == 0 ? Sign.NEVER_NEGATIVE : Sign.ANY;
+        boolean positive = cells.values().length > 0;
+        for (double cell : cells.values()) {
+            if (!(cell >= 0)) {
+                return Sign.ANY;
+            }
+            positive &= cell > 0;
+        }
+        return positive ? Sign.POSITIVE : Sign.NEVER_NEGATIVE;
     }
 }

@@ -39,10 +39,15 @@ final class Turns {
         List<Matrix> broadcasts = check.nodes().stream()
                 .flatMap(node -> CanonicalText.broadcastOf(node.op()).stream())
                 .toList();
-        boolean settled = broadcasts.size() == lastBroadcasts.size();
-        peaks = settled ? peaks : new double[broadcasts.size()];
+        boolean comparable = broadcasts.size() == lastBroadcasts.size();
+        boolean settled = comparable;
+        peaks = comparable ? peaks : new double[broadcasts.size()];
         for (int i = 0; i < peaks.length; i++) {
             double[] now = broadcasts.get(i).values();
+            // Means and deviations are the same in every turn.
+            if (comparable && broadcasts.get(i).equals(lastBroadcasts.get(i))) {
+                continue;
+            }
             peaks[i] = Math.max(peaks[i], SolverRanges.norm(now));
             settled = settled
                     && areWithin(SETTLED * peaks[i], now, lastBroadcasts.get(i).values());

@@ -69,6 +69,15 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
                     && IntStream.range(0, ends.cols()).anyMatch(cell -> ends.get(2, cell) < ends.get(3, cell));
         }
 
+        /** How many of its inputs are marked. */
+        private int countInputs(boolean[] marked) {
+            int count = 0;
+            for (int input : inputs) {
+                count += marked[input] ? 1 : 0;
+            }
+            return count;
+        }
+
         private boolean excludesZero() {
             return IntStream.range(0, ends.cols()).allMatch(cell -> ends.get(0, cell) > 0 || ends.get(1, cell) < 0);
         }
@@ -135,14 +144,16 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         boolean[] rounded = new boolean[steps.size()];
         boolean[] zero = new boolean[steps.size()];
         boolean[] steady = new boolean[steps.size()];
+        // To tell a steady step takes a look at each of its cells, and it matters to nothing else.
+        boolean hasZeroFactor = nodes.stream().anyMatch(node -> multipliesByZeros(node.op()));
         for (int at = 0; at < rounded.length; at++) {
             Step step = steps.get(at);
-            boolean inherits = step.isRanged() || step.inputs.stream().anyMatch(input -> rounded[input]);
-            long zeros = step.inputs.stream().filter(input -> zero[input]).count();
+            boolean inherits = step.isRanged() || step.countInputs(rounded) > 0;
+            int zeros = step.countInputs(zero);
             RowOp op = nodes.get(at).op();
-            steady[at] =
-                    !inherits || (isLinear(at, nodes) && step.inputs.stream().allMatch(input -> steady[input]));
-            if (op instanceof RowOp.Product(Matrix factor) && factor.isZero() && steady[at] && !step.isRanged()) {
+            steady[at] = hasZeroFactor
+                    && (!inherits || (step.countInputs(steady) == step.inputs.size() && isLinear(at, nodes)));
+            if (steady[at] && !step.isRanged() && multipliesByZeros(op)) {
                 // However its columns were rounded, as when they are standardized, their product with zeros is not.
                 inherits = false;
             }
@@ -151,6 +162,10 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
             rounded[at] = inherits || (rounds(nodes.get(at)) && !zero[at] && !exactAtZero);
         }
         return rounded;
+    }
+
+    private static boolean multipliesByZeros(RowOp op) {
+        return op instanceof RowOp.Product(Matrix factor) && factor.isZero();
     }
 
     /** Whether no rounding of a step's inputs can decide if it is finite, short of an overflow. */
