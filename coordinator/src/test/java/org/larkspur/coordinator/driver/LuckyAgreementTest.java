@@ -196,6 +196,16 @@ class LuckyAgreementTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void chaosAfterALargeDecayIsSeen(int cells) {
+        assertThat(returned("""
+                z = matrix(1e6 * (0.3 + mean(x)), CELLS, 1)
+                for (i in 1:206) { room = 1 - z; z = ifelse(i <= 6, 0.1 / room, 3.99) * z * room }
+                B = as.scalar(z[1, 1]) - 0.4; for (i in 1:60) B = tanh(3 * B)
+                """.replace("CELLS", "" + cells))).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "z = min(1.5 * z, 0.0405 / (z * z))",
