@@ -1,7 +1,6 @@
 package org.larkspur.kernels.dense;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -31,12 +30,22 @@ public final class Products {
             throw new IllegalArgumentException("the factors do not fit");
         }
         double[] product = new double[Math.multiplyExact(left.rows(), columns.rows())];
+        double[] lanes = new double[4 * LANES.length()];
         double[] dots = new double[4];
         for (int from = 0; from < left.cols(); from += RUN) {
             int length = Math.min(RUN, left.cols() - from);
             for (int row = 0; row < left.rows(); row += 4) {
                 for (int col = 0; col < columns.rows(); col++) {
-                    fourDots(left, row, from, columns.values(), col * left.cols() + from, length, squareLeft, dots);
+                    fourDots(
+                            left,
+                            row,
+                            from,
+                            columns.values(),
+                            col * left.cols() + from,
+                            length,
+                            squareLeft,
+                            lanes,
+                            dots);
                     for (int i = 0; i < 4 && row + i < left.rows(); i++) {
                         product[(row + i) * columns.rows() + col] += dots[i];
                     }
@@ -48,7 +57,15 @@ public final class Products {
 
     /** Past the last row it takes the last row again, which spares a second kernel. */
     private static void fourDots(
-            Matrix left, int row, int from, double[] column, int at, int length, boolean square, double[] dots) {
+            Matrix left,
+            int row,
+            int from,
+            double[] column,
+            int at,
+            int length,
+            boolean square,
+            double[] lanes,
+            double[] dots) {
         double[] cells = left.values();
         int last = left.rows() - 1;
         int at0 = row * left.cols() + from;
@@ -78,11 +95,24 @@ public final class Products {
                 sum3 = x3.fma(factor, sum3);
             }
         }
+        sum0.intoArray(lanes, 0);
+        sum1.intoArray(lanes, LANES.length());
+        sum2.intoArray(lanes, 2 * LANES.length());
+        sum3.intoArray(lanes, 3 * LANES.length());
         int rest = length - whole;
-        dots[0] = sum0.reduceLanes(VectorOperators.ADD) + dot(cells, at0 + whole, column, at + whole, rest, square);
-        dots[1] = sum1.reduceLanes(VectorOperators.ADD) + dot(cells, at1 + whole, column, at + whole, rest, square);
-        dots[2] = sum2.reduceLanes(VectorOperators.ADD) + dot(cells, at2 + whole, column, at + whole, rest, square);
-        dots[3] = sum3.reduceLanes(VectorOperators.ADD) + dot(cells, at3 + whole, column, at + whole, rest, square);
+        dots[0] = total(lanes, 0) + dot(cells, at0 + whole, column, at + whole, rest, square);
+        dots[1] = total(lanes, 1) + dot(cells, at1 + whole, column, at + whole, rest, square);
+        dots[2] = total(lanes, 2) + dot(cells, at2 + whole, column, at + whole, rest, square);
+        dots[3] = total(lanes, 3) + dot(cells, at3 + whole, column, at + whole, rest, square);
+    }
+
+    /** In a fixed order. That of {@code reduceLanes} changes when the method is compiled, and a replay needs the same bits. */
+    private static double total(double[] lanes, int vector) {
+        double sum = 0;
+        for (int lane = 0; lane < LANES.length(); lane++) {
+            sum += lanes[vector * LANES.length() + lane];
+        }
+        return sum;
     }
 
     private static double dot(double[] left, int leftAt, double[] right, int rightAt, int length, boolean square) {
