@@ -68,7 +68,8 @@ public final class SwingingCells {
             int swings = Math.abs(its.swings[i]);
             double step = cells[i] - its.last[i];
             if (swings == SWINGS) {
-                its.series[i] = waypoints.seriesOf(line, operator, cells.length, i).orElse(null);
+                its.series[i] =
+                        waypoints.seriesOf(line, operator, cells.length, i).orElse(null);
                 its.swings[i] = PICKED;
             }
             if (its.series[i] != null) {

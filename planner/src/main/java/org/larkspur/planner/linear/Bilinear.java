@@ -399,7 +399,12 @@ public final class Bilinear {
 
     /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
     private GramTable.CellSink notingZeros(
-            int number, RowSizes.Size[] firsts, RowSizes.Size[] seconds, double rootOfWeight, GramTable.CellSink sink, Map<LinePair, ExactZeros.Zero> found) {
+            int number,
+            RowSizes.Size[] firsts,
+            RowSizes.Size[] seconds,
+            double rootOfWeight,
+            GramTable.CellSink sink,
+            Map<LinePair, ExactZeros.Zero> found) {
         Block block = blocks.get(number);
         return (i, j, value, pivots, fractional) -> {
             double size = firsts[i].added() * seconds[j].added() * rootOfWeight;

@@ -96,7 +96,8 @@ public final class GramTable {
             fractions[j] = right.hasFractions(second[j]);
             totals[j] = dot(second[j], offsets[j], ofOnes);
         }
-        // The compiler vectorizes a loop only if it reads and writes all its arrays at one index, so each row is copied.
+        // The compiler vectorizes a loop only if it reads and writes all its arrays at one index, so each row is
+        // copied.
         double[] row = new double[width];
         double[] sums = new double[width];
         double[] rounded = new double[width];
