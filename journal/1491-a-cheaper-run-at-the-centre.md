@@ -6,7 +6,7 @@ The allocation was no single thing. It was 80 turns of up to 33 runs, and in eac
 **How it was measured.** The driver ran in one thread, on 1,200 rows of 400 columns with 12 factors, with the sites' replies recorded once and played back. The figures are that thread's, once warm.
 The two hyperthreads were shared, so seconds are good to about 30%, and megabytes to 1%. A hash of the outputs and of their estimated errors was the same after every step.
 
-| After | A standardized CG with a carried residual | Two plain CGs | A standardized descent of 100 turns |
+| After | A standardized CG with a carried residual | Two CGs without one | A standardized descent of 100 turns |
 |---|---|---|---|
 | nothing | 4.9 s, 3,386 MB | 1.60 s, 885 MB | 0.27 s, 170 MB |
 | only the runs that are compared note their loops | 3.7 s, 3,162 MB | 1.30 s, 854 MB | 0.26 s, 170 MB |
@@ -22,13 +22,12 @@ On a real lender, from a cold start, a fifth of the mix ran once before and once
 | | Coordinator's CPU | Samples in Java code | Of those, in the range replay |
 |---|---|---|---|
 | 18 CGs and 6 PCAs | 60 s, then 43 s | 2,112, then 1,599 | |
-| 16 descents | 17 s, then 19 s | 798, then 873 | 27% after; it was 40% among all 80 |
+| 16 descents | 17 s, then 19 s | 798, then 873 | 234, then 248 |
 
-The compiler took 8 s of both CG runs, and the collector 7 s and then 4 s. An earlier run of the old code took 89 s and 22 s, so the descents show no gain beyond the noise.
+The compiler took 8 s of both CG runs, and the collector 7 s and then 4 s. An earlier run of the old code, which also printed the series that parted, took 89 s and 22 s, so the descents show no gain beyond the noise.
 
 **What was learned.**
 - C2 in JDK 25 does not vectorize `sums[col] += factor * cells[first + col]`, as far as we know, since the arrays might overlap. The row is copied first, so that all arrays share one index.
-- `% 1` on a double is far slower than `Math.rint`.
 - The check for text columns read all of an operand's 400 kinds several times in each operation. That was 11% of the samples, for CG and for descents.
 
 **What gained little.** Keeping a cell's series at hand, once the late runs noted nothing. The changes to the range replay, whose cost is spread over `CellRanges` and its `Range` objects.
