@@ -1,10 +1,9 @@
 package org.larkspur.language.builtin;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.operator.Elementwise;
@@ -61,7 +60,13 @@ public final class Call {
     }
 
     List<Value> all() {
-        return Stream.of(operands).filter(Objects::nonNull).toList();
+        List<Value> given = new ArrayList<>(operands.length);
+        for (Value operand : operands) {
+            if (operand != null) {
+                given.add(operand);
+            }
+        }
+        return given;
     }
 
     Central central(String parameter) {
