@@ -47,6 +47,15 @@ On the real lender, with five threads, 100 iterations went from 7.6 to 4.8 CPU s
 
 Tiles of 128 and 512 rows took 6,467 and 6,658 ns a row, against 4,975 for 256. Sharing the cache with a sibling thread does not call for smaller tiles.
 
-## Left
+## With sixteen registers
 
-With AVX2, `ShiftedProducts` takes one vector at a time, and costs twice as much for each as the plain kernel: 20% of the scan, for a third of the gradients.
+At first `ShiftedProducts` took one vector at a time under AVX2, and so read the tile from the second-level cache for each. It had 20% of the scan, for a third of the gradients.
+Thirty such processes at once, on 32 hyperthreads with AVX2 and 512 kB of that cache, took these ns a row on average:
+
+| Rows in a tile | One vector, on 20 columns | Two vectors, on 8 |
+|---|---|---|
+| 128, as that cache gives | 16,587 and 14,495 | 13,906 and 13,833 |
+| 256 | 16,007 | 14,403 |
+| 64 | 15,700 | |
+
+The second kernel was taken: it gains 5 to 16%. The products alone would take 7,900 ns at the best rate of that machine's BLAS.

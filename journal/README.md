@@ -564,6 +564,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1406](1406-the-queue-runs-the-same-tests.md) | The queue runs the same tests |
 | [1410](1410-a-sites-own-format.md) | A site's own format, found once and never guessed |
 | [1411](1411-lines-files-and-names.md) | Which files are data, which lines are rows, and which cells are names |
+| [1412](1412-copies-backups-and-odd-first-rows.md) | Copies, backups and odd first rows |
 | [1420](1420-the-archive-holds-tables.md) | The archive holds tables, not source files |
 | [1421](1421-one-migration-of-the-store.md) | One migration for stores of formats 1 to 3 |
 | [1422](1422-rows-that-a-publication-drops.md) | A publication counts its rows |
@@ -587,4 +588,14 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1471](1471-two-spellings-computed-apart.md) | Two spellings of one sum, computed apart (R7, N16) |
 | [1472](1472-a-whole-result-beside-a-balance.md) | A whole result beside a balance (R10) |
 | [1473](1473-seed-7277.md) | Seed 7277: a power of minus one |
+| [1474](1474-the-size-of-a-wide-sum-that-cancels.md) | The size of a wide sum that cancels |
+| [1475](1475-a-tie-that-only-the-coarse-check-sees.md) | A tie that only the coarse check sees |
+| [1476](1476-a-text-column-that-was-filled.md) | A text column that was filled |
 | [1480](1480-shift-each-cell-and-scale-once.md) | Shift each cell, and scale each sum once |
+| [1481](1481-noise-in-vectors-and-one-copy.md) | Noise in vectors, and one copy of each tile |
+| [1482](1482-bound-a-column-once.md) | Bound a column once |
+| [1483](1483-warming-up-is-most-of-a-short-life.md) | Warming up is most of a short-lived node's work |
+| [1484](1484-slower-passes-at-small-sites.md) | Slower passes at small sites: no gain shown |
+| [1490](1490-why-conjugate-gradient-is-run-32-times.md) | Why conjugate gradient is run 32 times |
+| [1491](1491-a-cheaper-run-at-the-centre.md) | A cheaper run at the centre |
+| [1492](1492-a-product-that-changed-its-bits.md) | A product that changed its bits |

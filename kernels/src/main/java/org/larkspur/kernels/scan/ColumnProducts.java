@@ -16,7 +16,7 @@ public final class ColumnProducts {
     /** The columns in a strip, unless registers are few. */
     static final int STRIP = 5 * LANES;
 
-    private static final int NARROW_STRIP = 2 * LANES;
+    static final int NARROW_STRIP = 2 * LANES;
 
     private ColumnProducts() {}
 

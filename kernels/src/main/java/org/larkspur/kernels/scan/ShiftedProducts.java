@@ -1,5 +1,6 @@
 package org.larkspur.kernels.scan;
 
+import static org.larkspur.kernels.scan.ColumnProducts.NARROW_STRIP;
 import static org.larkspur.kernels.scan.ColumnProducts.STRIP;
 import static org.larkspur.kernels.scan.Lanes.LANES;
 import static org.larkspur.kernels.scan.Lanes.SPECIES;
@@ -19,14 +20,16 @@ public final class ShiftedProducts {
     /** Adds the stack's i-th row, less each vector's shifts and times the i-th of its weights, to that vector's results. */
     public static void accumulate(RowPanel panel, VectorStack stack) {
         int[] rows = stack.rows().list();
-        int step = Lanes.FEW_REGISTERS ? 1 : 2;
         for (int from = 0, to; from < stack.rows().count(); from = to) {
             to = stack.rows().before(rows[from] + RowPanel.STRIPS_CELLS / panel.stride());
-            for (int j = 0; j < stack.height(); j += step) {
-                int last = Math.min(stack.height(), j + step);
+            for (int j = 0; j < stack.height(); j += 2) {
+                int last = Math.min(stack.height(), j + 2);
                 int end = stack.to(j, last);
-                for (int col = ColumnProducts.firstStrip(stack.from(j, last), end, STRIP); col < end; col += STRIP) {
-                    if (last - j == 2) {
+                int strip = Lanes.FEW_REGISTERS && last - j == 2 ? NARROW_STRIP : STRIP;
+                for (int col = ColumnProducts.firstStrip(stack.from(j, last), end, strip); col < end; col += strip) {
+                    if (strip != STRIP) {
+                        narrowStripByTwo(panel, rows, from, to, col, stack, j);
+                    } else if (last - j == 2) {
                         stripByTwo(panel, rows, from, to, col, stack, j);
                     } else {
                         stripByOne(panel, rows, from, to, col, stack, j);
@@ -91,6 +94,40 @@ public final class ShiftedProducts {
     }
 
     /** Fits sixteen registers. */
+    private static void narrowStripByTwo(
+            RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
+        int top = rows[from], stride = panel.stride();
+        MemorySegment cells = Lanes.strips(panel, top, col);
+        double[] a = stack.weights[j], b = stack.weights[j + 1];
+        double[] shifts = stack.shifts[j];
+        DoubleVector s0 = DoubleVector.fromArray(SPECIES, shifts, col);
+        DoubleVector s1 = DoubleVector.fromArray(SPECIES, shifts, col + LANES);
+        shifts = stack.shifts[j + 1];
+        DoubleVector t0 = DoubleVector.fromArray(SPECIES, shifts, col);
+        DoubleVector t1 = DoubleVector.fromArray(SPECIES, shifts, col + LANES);
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector a0 = zero, a1 = zero;
+        DoubleVector b0 = zero, b1 = zero;
+        for (int i = from; i < to; i++) {
+            long row = Lanes.stripOffset(rows[i] - top, stride);
+            DoubleVector wa = DoubleVector.broadcast(SPECIES, a[i]);
+            DoubleVector wb = DoubleVector.broadcast(SPECIES, b[i]);
+            DoubleVector x = load(cells, row, 0);
+            a0 = x.sub(s0).fma(wa, a0);
+            b0 = x.sub(t0).fma(wb, b0);
+            x = load(cells, row, LANES);
+            a1 = x.sub(s1).fma(wa, a1);
+            b1 = x.sub(t1).fma(wb, b1);
+        }
+        double[] sums = stack.results[j];
+        a0.add(DoubleVector.fromArray(SPECIES, sums, col)).intoArray(sums, col);
+        a1.add(DoubleVector.fromArray(SPECIES, sums, col + LANES)).intoArray(sums, col + LANES);
+        sums = stack.results[j + 1];
+        b0.add(DoubleVector.fromArray(SPECIES, sums, col)).intoArray(sums, col);
+        b1.add(DoubleVector.fromArray(SPECIES, sums, col + LANES)).intoArray(sums, col + LANES);
+    }
+
+    /** For the end of a stack. */
     private static void stripByOne(RowPanel panel, int[] rows, int from, int to, int col, VectorStack stack, int j) {
         int top = rows[from], stride = panel.stride();
         MemorySegment cells = Lanes.strips(panel, top, col);
