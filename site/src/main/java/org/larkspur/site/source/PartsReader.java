@@ -67,6 +67,15 @@ final class PartsReader extends FormatReader {
         if (partition.containsKey(RowSource.KEY)) {
             throw new ImportException("its key is in the name of its folder. Partition it by another column");
         }
+        // A program writes a folder's name with a point, whatever the files inside have.
+        if (!Character.valueOf('.').equals(format.decimal())
+                && partition.values().stream()
+                        .flatMap(cell -> WrittenNumber.of(cell).stream())
+                        .anyMatch(WrittenNumber::hasTwoReadings)) {
+            throw new ImportException(
+                    "the name of its folder has a number whose point or comma may mark either decimals or thousands. Put that column in the files, or "
+                            + Format.advice("decimal", "\".\"") + " if they have decimal points too");
+        }
         Part part = new Part(name, reader, partition);
         if (!parts.isEmpty() && !Set.copyOf(part.header()).equals(Set.copyOf(header()))) {
             throw new ImportException("it does not have the columns of " + parts.getFirst().name);

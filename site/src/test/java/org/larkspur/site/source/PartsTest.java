@@ -52,6 +52,13 @@ class PartsTest {
     }
 
     @Test
+    void aPartitionsPointIsNotTakenForAMarkOfThousands() throws IOException {
+        write(folder.resolve("loans/rate=1.125/part-0.csv"), "key;amount\n1;10,5\n2;20,25\n");
+
+        assertThatThrownBy(() -> Export.drafted(folder)).hasMessageContaining("either decimals or thousands");
+    }
+
+    @Test
     void aPartitionIsAColumnUnlessAnotherSiteLacksIt() throws Exception {
         Path parts = parquet(
                 folder.resolve("loans"),
