@@ -47,21 +47,12 @@ class Numeric:
     def basis_dml(self, values: str, fitting: bool = False) -> str:
         dml = values
         if not (fitting and self.complete or math.isnan(self.fill)):
-            dml = self._filled(values)
+            dml = f"replace(target = {dml}, pattern = NaN, replacement = {_dml.number(self.fill)})"
         for function, limit in (("max", self.lower), ("min", self.upper)):
             dml = f"{function}({dml}, {_dml.number(limit)})" if math.isfinite(limit) else dml
         if fitting and self.constant is not None:
             dml = f"(0 * {dml})"
         return _dml.cbind([dml] + [f"is.nan({values})"] * self.indicator)
-
-    def _filled(self, values: str) -> str:
-        """The sites let a few gaps be filled only in a stored column. A derived one is divided at the fill instead: the
-        values above it and those below it are kept, and a gap is neither. See journal/1453.
-        """
-        fill = _dml.number(self.fill)
-        if self.variable.term.operator == "column" or self.variable.kind == "boolean":
-            return f"replace(target = {values}, pattern = NaN, replacement = {fill})"
-        return f"ifelse({values} > {fill}, {values}, ifelse({values} < {fill}, {values}, {fill}))"
 
     def features_dml(self, values: str, fitting: bool = False) -> str:
         return self.basis_dml(values, fitting)

@@ -18,7 +18,7 @@ from ._classing import Label
 from ._coding import coded_columns
 from ._encoders import Encoder, Numeric
 from ._labels import Matrix, labelled
-from ._preparation import Preparation
+from ._preparation import Preparation, require_fillable
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot
 from ._survey import Question, Survey, Task, ask, in_own_terms, optional, probe, together
@@ -211,7 +211,10 @@ class Estimator(Preparation):
                 remedy = f"{variable.hint_to_filter} Or fit with impute=<a number>."
                 raise errors.ScriptError(_unfilled(encoder), remedy)
 
-        survey.run(together(check(e) for e in self._encoders + self._offsets if self._needs_every_cell(e)))
+        tasks = [check(e) for e in self._encoders + self._offsets if self._needs_every_cell(e)]
+        filled = [e.variable for e in self._encoders if isinstance(e, Numeric) and not self._needs_every_cell(e)]
+        tasks += [require_fillable(survey, one) for one in filled if not survey.selection.is_filtered_elsewhere(one)]
+        survey.run(together(tasks))
 
 
 def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:

@@ -19,7 +19,6 @@ from ._weighting import weighed, with_enough_weighted_rows
 
 ENCODINGS = ("auto", "onehot", "woe")
 DEFAULT_BINS = 10
-WITHOUT_GAPS = 'Or leave the expression no gaps, as in "log(max(fillna(x, 1), 1))".'
 
 CLIPPING_SLACK = 0.05
 """How much more than the share asked for may be clipped, to reach an edge that every site accepts."""
@@ -116,19 +115,11 @@ class Preparation:
         missing, (weighted_missing, present) = found[0][0], found[-1]
         if present == 0:
             return Binned(variable, [ONLY_MISSING])
-        if np.isnan(missing):
-            yield from require_accepted(survey, variable)
         if missing != 0 and self.impute is None:
             raise errors.ScriptError(f"'{variable.name}' has missing values", 'Give impute="mean", or filter them out.')
+        if np.isnan(missing):
+            yield from require_fillable(survey, variable)
         fill = float(self.impute) if isinstance(self.impute, Real) else math.nan
-        few_derived_gaps = np.isnan(missing) and variable.term.operator != "column"
-        if few_derived_gaps and not math.isnan(fill):
-            # Two fits with different numbers would differ by those rows alone, which an expression can choose.
-            raise errors.TooFewRows(
-                f"'{variable.name}' is missing or infinite in only a few rows at some lender, which a number of your "
-                "own would pick out",
-                f'Give impute="median". {WITHOUT_GAPS}',
-            )
         if self.impute == "mean" and not np.isnan(found).any():
             [fill] = yield from ask(optional(_mean_dml(values, weights, complete=missing == 0)))
         by_median = self.impute is not None and not math.isfinite(fill)
@@ -136,16 +127,29 @@ class Preparation:
         cells = (yield from partition_near(survey, variable, shares, weights)) if shares else []
         fill = float(quantile(cells, 0.5).value if by_median else fill)
         if math.isnan(fill) and missing != 0:
-            given = f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.'
             raise errors.TooFewRows(
                 f"'{variable.name}' has missing values, and some lender has too few rows to learn a fill from",
-                f"Widen `where`. {WITHOUT_GAPS}" if few_derived_gaps else given,
+                f'Give impute=<a number>, or "fillna({variable.expression}, <a number>)", or widen `where`.',
             )
         lower, upper = (yield from _limits(values, cells, self.winsorize)) if self.winsorize else (-math.inf, math.inf)
         if self.winsorize:
             yield from _warn_if_unclipped(variable, values, cells, (lower, upper))
         indicator = self.missing_indicator and missing == 1 and weighted_missing == 1
         return Numeric(variable, fill, lower, upper, bool(missing == 0), bool(indicator))
+
+
+def require_fillable(survey: Survey, variable: Variable) -> Task[None]:
+    """A site lets a few gaps be filled only in a stored column, since an expression can put them where it likes."""
+    if variable.term.operator == "column":
+        return
+    filled = Numeric(variable, fill=0).basis_dml(survey.selection.values(variable))
+    if np.isnan((yield from ask(probe(f"{filled} <= Inf", 1)))[0]):
+        yield from require_accepted(survey, variable)
+        raise errors.TooFewRows(
+            f"'{variable.name}' is missing or infinite in only a few rows at some lender, which a fill would pick out",
+            'Fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". '
+            'Or give encoding="woe" or "onehot", which put those rows in a bin with others.',
+        )
 
 
 def _mean_dml(values: str, weights: str | None, complete: bool) -> str:

@@ -197,10 +197,11 @@ def test_a_few_zeros_count_as_missing(client, column):
     assert len(table) >= 4
     assert_array_equal(table["count"], [rows.sum() for rows in members(values, table)])
 
-    model = LogisticRegression(penalty=None, client=client).fit("loans", "bad", [column])
-    fill = model.preprocess(LOANS[:1]).iloc[0, 0]
-    assert fill == pytest.approx(values.mean() if column == "log(debt)" else values.median(), rel=0.1)
-    fit = reference(LOANS.bad, values.fillna(fill), FAMILY.Binomial())
+
+def test_a_few_zeros_are_filled_with_the_other_gaps(client):
+    values = np.log(LOANS.debt.replace(0, np.nan))
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "bad", ["log(debt)"])
+    fit = reference(LOANS.bad, values.fillna(values.mean()), FAMILY.Binomial())
     assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
     assert model.log_likelihood("loans", "bad") == pytest.approx(fit.llf, rel=1e-9)
 
@@ -217,7 +218,22 @@ def test_an_expression_that_picks_out_a_few_rows_is_named_as_the_cause(client, c
             call()
 
 
-def test_a_fill_of_ones_own_may_not_pick_out_a_few_rows_of_an_expression(client):
-    with pytest.raises(errors.TooFewRows, match='(?s)missing or infinite in only a few rows.*impute="median"'):
-        Ridge(impute=0, client=client).fit("loans", "bad", ["log(income)"])
-    assert Ridge(impute=0, client=client).fit("loans", "bad", ["log(max(fillna(income, 1), 1))"]).coef_ < 0
+FEW_GAPS = "(?s)missing or infinite in only a few rows.*fillna.*onehot"
+
+
+@pytest.mark.parametrize("impute", ["mean", "median", 0])
+def test_no_fill_picks_out_a_few_rows_of_an_expression(client, impute):
+    with pytest.raises(errors.TooFewRows, match=FEW_GAPS):
+        Ridge(impute=impute, client=client).fit("loans", "bad", ["log(income)"])
+
+
+def test_both_remedies_for_a_few_gaps_work(client):
+    assert Ridge(client=client).fit("loans", "bad", ["log(max(fillna(income, 1), 1))"]).coef_ < 0
+    assert Ridge(encoding="onehot", bins=3, client=client).fit("loans", "bad", ["log(income)"]).coef_.size == 2
+
+
+def test_a_fill_that_was_learned_in_another_cohort_picks_out_no_rows_either(client):
+    model = LogisticRegression(impute=0, client=client).fit("loans", "bad", ["log(income)"], where="income > 30")
+    for measure in (model.log_likelihood, model.validate):
+        with pytest.raises(errors.TooFewRows, match=FEW_GAPS):
+            measure("loans", "bad")
