@@ -204,3 +204,23 @@ def test_a_row_far_on_the_wrong_side_pulls_with_its_whole_score(client, link, sl
     scores, weight = model.decision_function(LOANS), LOANS.get(options.get("sample_weight"), 1)
     assert scores.max() > beyond
     assert_allclose(design_of(model).T @ (weight * slope(scores, LOANS.late)) / ROWS, 0, atol=1e-12)
+
+
+@pytest.mark.parametrize("weight", [None, "weight", "few_zeros"])
+def test_an_exact_fit_completes_and_has_no_tests(client, weight):
+    model = GLM(client=client).fit("loans", "net + 3 * even", ["net", "even"], sample_weight=weight)
+    assert_allclose(model.coef_, [1, 3], rtol=1e-9)
+    assert model.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
+
+
+def test_a_ridges_errors_keep_their_digits_where_the_penalty_outweighs_the_rows(client):
+    model = Ridge(1e19, client=client).fit("loans", "t", ["x"], sample_weight="loss")
+    x, t = (LOANS[name] - np.average(LOANS[name], weights=LOANS.loss) for name in ("x", "t"))
+    dispersion = LOANS.loss @ t**2 / (ROWS - 1)
+    assert_allclose(model.coef_stderr_, np.sqrt(dispersion * LOANS.loss @ x**2) / 1e19, rtol=1e-9)
+
+
+def test_a_lasso_on_separated_labels_takes_few_steps(client):
+    model = LogisticRegression(penalty="l1", max_iter=25, client=client).fit("loans", "x > 0", ["x"])
+    residual = (LOANS.x > 0) - model.predict_proba(LOANS)[:, 1]
+    assert_allclose([residual @ LOANS.x, residual.sum()], [1, 0], atol=1e-8)
