@@ -320,9 +320,11 @@ def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
     def faults(own: Survey) -> Task[Matrix]:
         values = own.selection.values(variable)
         least = 0 if role == "weight" else "-Inf"
-        return ask(probe(f"cbind(is.nan({values}), abs({values}) == Inf, {values} < {least})", 3))
+        tests = [f"is.nan({values})", f"abs({values}) == Inf", f"{values} < {least}"]
+        tests += [f"{values} > 0"] * (role == "weight")
+        return ask(probe(_dml.cbind(tests), len(tests)))
 
-    missing, infinite, negative = yield from survey.at_sites_of(variable, faults)
+    missing, infinite, negative, *positive = yield from survey.at_sites_of(variable, faults)
     if missing != 0:
         raise errors.ScriptError(f"{argument} '{name}' has missing values", variable.hint_to_filter)
     if infinite != 0:
@@ -331,4 +333,6 @@ def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
         )
     if negative != 0:
         raise errors.ScriptError(f"{argument} '{name}' has negative values")
+    if positive == [0]:
+        raise errors.ScriptError(f"every weight is 0 in '{name}'")
     return survey.selection.values(variable)

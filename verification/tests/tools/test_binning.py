@@ -154,7 +154,7 @@ STRANGERS = pd.DataFrame(
     {
         "x": [np.nan, -50, 50, 0.3],
         "gappy": [np.nan, 1e6, -1e6, 3],
-        "income": [0, np.nan, -1, 1e9],
+        "debt": [0, np.nan, -1, 1e9],
         "issued": pd.to_datetime([None, "1999-01-01", "2020-01-03", "2050-01-01"]),
         "home": ["castle", "boat", None, "a"],
         "status": [None, "unheard of", "best", "worst"],
@@ -169,7 +169,7 @@ STRANGERS = pd.DataFrame(
     ids=["numbers", "woe", "onehot"],
 )
 def test_the_points_table_alone_gives_every_score(client, options):
-    columns = ["x", "gappy", "log(income)", "issued", "home", "status"]
+    columns = ["x", "gappy", "log(debt)", "issued", "home", "status"]
     model = LogisticRegression(client=client, **options).fit("loans", "bad", columns, where='home != "boat"')
     card, rows = model.scorecard(points=600, odds=50, pdo=20), pd.concat([STRANGERS, LOANS], ignore_index=True)
     exact = 600 + 20 * (-model.decision_function(rows) - np.log(50)) / np.log(2)
