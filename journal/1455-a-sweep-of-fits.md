@@ -20,3 +20,11 @@ In a centred basis the year's coefficients agreed to 1.2e-10. The last was not c
 **Left.** A Poisson fit of a constant label is refused, which used to complete. So is a column that has one inexact value, such as 1.1, in all rows of positive weight, as it was before.
 
 **Tests.** The last three in `test_hard_fits.py`.
+
+## Two more, from reading
+
+**Ranking levels for a mean.** The mean of a flag with gaps binds the bins three times: by its ones, its zeros and its gaps. Each merge asked the largest lender for its own counts
+([1452](1452-levels-merge-by-risk.md)). So the client was sent 1,622 present cells and 1,619 ones of a level whose three zeros that lender refuses, though it showed neither.
+With several such outcomes the rates now come from samples alone. The test is `test_ranking_the_levels_for_a_flags_mean_does_not_count_its_few_zeros`.
+
+**Weights that are all 0** were blamed on the bins, once those were weighted. They are now found with the other faults of a weight.

@@ -24,10 +24,14 @@ SAMPLE_GROWTH = 1.15
 
 @dataclass(frozen=True)
 class Outcome:
-    """`event` is 0 or 1 in each row. A row whose weight is 0 belongs to neither class."""
+    """`event` is 0 or 1 in each row. A row whose weight is 0 belongs to neither class.
+
+    One that is not `countable` is only sampled: beside another outcome's counts, its own might leave a few rows.
+    """
 
     event: Variable
     weights: Variable | None = None
+    countable: bool = True
 
     def classes(self, selection: Selection) -> list[str]:
         """DML for the rows of the non-events, and for those of the events."""
@@ -61,7 +65,7 @@ def _rates_at(lender: Survey, variable: Variable, bins: Sequence[Bin], outcome: 
     held = (found != 0).any(axis=0)
     if not held.any():
         return np.full(len(bins), np.nan)
-    if not np.isnan(found).any():
+    if outcome.countable and not np.isnan(found).any():
         non_events, events = lender.answer([outcome.totals(selection, values, bins)])[0].reshape(2, -1)
         if not np.isnan(events).any():
             return events / np.where(held, non_events + events, np.nan)

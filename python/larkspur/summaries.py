@@ -218,7 +218,7 @@ def _bins_for_mean(survey: Survey, group: Variable, cells: Sequence[Cell], varia
     zero, one = (Term("Eq", (term, Term("constant", (value,)))) for value in (0.0, 1.0))
     flags = [Term("isna", (term,))] * bool(missing != 0) + [one] * bool(other == 0)
     flags += [zero] * bool(missing != 0 and other == 0)
-    outcomes = [Outcome(Variable(variable.name, flag)) for flag in flags]
+    outcomes = [Outcome(Variable(variable.name, flag), countable=len(flags) == 1) for flag in flags]
     merges = yield from together(merged_for(survey, group, cells, outcome) for outcome in outcomes)
     return [part for merge in merges for part in merge]
 

@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from larkspur import LogisticRegression, Ridge, errors
+from larkspur._survey import Survey
 from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.cluster import running_cluster
@@ -64,6 +65,11 @@ def _book(rows: int) -> pd.DataFrame:
 
 
 LOANS = pd.concat([_book(LARGE), _book(SMALL)], ignore_index=True)
+
+# A flag with gaps. The small lender has few gaps in one status and few ones in another. The large one has three zeros in the worst.
+_ones = (LOANS.status == "worst") | (LOANS.index % np.where(LOANS.status == "best", 14, 2) == 1)
+LOANS["paid"] = np.where(LOANS.index % 10 == 0, np.nan, _ones)
+LOANS.loc[LOANS[(LOANS.status == "worst") & LOANS.paid.notna()].index[:3], "paid"] = 0
 
 
 @pytest.fixture(scope="module")
@@ -148,6 +154,21 @@ def test_no_level_is_counted_by_class_at_a_lender_that_must_merge_it(client, col
 
 def test_a_level_with_few_rows_joins_the_next_in_order(client):
     assert list(client.histogram("loans", "grade").index) == ["A", "B", "F | G"]
+
+
+def test_ranking_the_levels_for_a_flags_mean_does_not_count_its_few_zeros(client, monkeypatch):
+    heard, answer = [], Survey.answer
+
+    def overheard(survey, questions):
+        answers = answer(survey, questions)
+        heard.extend(np.concatenate(answers))
+        return answers
+
+    monkeypatch.setattr(Survey, "answer", overheard)
+    table = client.means("loans", "paid", by="status")
+    assert_allclose(table.paid, [LOANS.paid[rows].mean() for rows in members(LOANS.status, table)], rtol=1e-9)
+    worst = LOANS[:LARGE].query('status == "worst"').paid
+    assert not {worst.count(), worst.sum()} <= set(heard)
 
 
 STRANGERS = pd.DataFrame(
