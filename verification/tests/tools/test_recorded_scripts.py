@@ -55,7 +55,7 @@ def republished(tmp_path_factory):
         for site, loans in books.items():
             moved = loans[["age", "home", "status"]]
             write(folder / "later" / site, moved, ["arrears", "good", "bad"], ["new", *HOMES[::-1]])
-            cluster.command("publish", site, folder / "later" / site)
+            cluster.command("publish", site, folder / "later" / site, "--allow-dropped-rows")
         yield client, fits
 
 
