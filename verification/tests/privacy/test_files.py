@@ -58,9 +58,9 @@ def test_a_first_borrower_is_not_taken_for_a_header(lender, tmp_path, row):
 def test_the_means_of_a_flag_with_gaps_do_not_count_its_few_zeros(lender):
     """Grade C's ones and its cells that are present may each be counted, but they differ by three."""
     found = larkspur.connect(lender.folder).means("loans", "paid", by="grade")
-    # A and B have the same mean, so C may join either.
-    merged = [np.nanmean(PAID[GRADES == "B"]), np.nanmean(PAID[GRADES != "B"])]
-    np.testing.assert_allclose(np.sort(np.asarray(found)[:, 1]), merged, rtol=1e-9)
+    merged = [np.nanmean(PAID[GRADES != "B"]), np.nanmean(PAID[GRADES == "B"])]
+    # A and B have the same cells, so C may join either.
+    np.testing.assert_allclose(np.sort(np.asarray(found)[:, 1]), np.sort(merged), rtol=1e-9)
 
 
 # The rest work, and docs/security.md says so.
