@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from larkspur import LogisticRegression, Ridge, errors
+from larkspur._survey import Survey
 from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.cluster import running_cluster
@@ -64,6 +65,11 @@ def _book(rows: int) -> pd.DataFrame:
 
 
 LOANS = pd.concat([_book(LARGE), _book(SMALL)], ignore_index=True)
+
+# A flag with gaps. The small lender has few gaps in one status and few ones in another. The large one has three zeros in the worst.
+_ones = (LOANS.status == "worst") | (LOANS.index % np.where(LOANS.status == "best", 14, 2) == 1)
+LOANS["paid"] = np.where(LOANS.index % 10 == 0, np.nan, _ones)
+LOANS.loc[LOANS[(LOANS.status == "worst") & LOANS.paid.notna()].index[:3], "paid"] = 0
 
 
 @pytest.fixture(scope="module")
@@ -150,11 +156,26 @@ def test_a_level_with_few_rows_joins_the_next_in_order(client):
     assert list(client.histogram("loans", "grade").index) == ["A", "B", "F | G"]
 
 
+def test_ranking_the_levels_for_a_flags_mean_does_not_count_its_few_zeros(client, monkeypatch):
+    heard, answer = [], Survey.answer
+
+    def overheard(survey, questions):
+        answers = answer(survey, questions)
+        heard.extend(np.concatenate(answers))
+        return answers
+
+    monkeypatch.setattr(Survey, "answer", overheard)
+    table = client.means("loans", "paid", by="status")
+    assert_allclose(table.paid, [LOANS.paid[rows].mean() for rows in members(LOANS.status, table)], rtol=1e-9)
+    worst = LOANS[:LARGE].query('status == "worst"').paid
+    assert not {worst.count(), worst.sum()} <= set(heard)
+
+
 STRANGERS = pd.DataFrame(
     {
         "x": [np.nan, -50, 50, 0.3],
         "gappy": [np.nan, 1e6, -1e6, 3],
-        "income": [0, np.nan, -1, 1e9],
+        "debt": [0, np.nan, -1, 1e9],
         "issued": pd.to_datetime([None, "1999-01-01", "2020-01-03", "2050-01-01"]),
         "home": ["castle", "boat", None, "a"],
         "status": [None, "unheard of", "best", "worst"],
@@ -169,7 +190,7 @@ STRANGERS = pd.DataFrame(
     ids=["numbers", "woe", "onehot"],
 )
 def test_the_points_table_alone_gives_every_score(client, options):
-    columns = ["x", "gappy", "log(income)", "issued", "home", "status"]
+    columns = ["x", "gappy", "log(debt)", "issued", "home", "status"]
     model = LogisticRegression(client=client, **options).fit("loans", "bad", columns, where='home != "boat"')
     card, rows = model.scorecard(points=600, odds=50, pdo=20), pd.concat([STRANGERS, LOANS], ignore_index=True)
     exact = 600 + 20 * (-model.decision_function(rows) - np.log(50)) / np.log(2)
@@ -197,10 +218,11 @@ def test_a_few_zeros_count_as_missing(client, column):
     assert len(table) >= 4
     assert_array_equal(table["count"], [rows.sum() for rows in members(values, table)])
 
-    model = LogisticRegression(penalty=None, client=client).fit("loans", "bad", [column])
-    fill = model.preprocess(LOANS[:1]).iloc[0, 0]
-    assert fill == pytest.approx(values.mean() if column == "log(debt)" else values.median(), rel=0.1)
-    fit = reference(LOANS.bad, values.fillna(fill), FAMILY.Binomial())
+
+def test_a_few_zeros_are_filled_with_the_other_gaps(client):
+    values = np.log(LOANS.debt.replace(0, np.nan))
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "bad", ["log(debt)"])
+    fit = reference(LOANS.bad, values.fillna(values.mean()), FAMILY.Binomial())
     assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
     assert model.log_likelihood("loans", "bad") == pytest.approx(fit.llf, rel=1e-9)
 
@@ -217,7 +239,22 @@ def test_an_expression_that_picks_out_a_few_rows_is_named_as_the_cause(client, c
             call()
 
 
-def test_a_fill_of_ones_own_may_not_pick_out_a_few_rows_of_an_expression(client):
-    with pytest.raises(errors.TooFewRows, match='(?s)missing or infinite in only a few rows.*impute="median"'):
-        Ridge(impute=0, client=client).fit("loans", "bad", ["log(income)"])
-    assert Ridge(impute=0, client=client).fit("loans", "bad", ["log(max(fillna(income, 1), 1))"]).coef_ < 0
+FEW_GAPS = "(?s)missing or infinite in only a few rows.*fillna.*onehot"
+
+
+@pytest.mark.parametrize("impute", ["mean", "median", 0])
+def test_no_fill_picks_out_a_few_rows_of_an_expression(client, impute):
+    with pytest.raises(errors.TooFewRows, match=FEW_GAPS):
+        Ridge(impute=impute, client=client).fit("loans", "bad", ["log(income)"])
+
+
+def test_both_remedies_for_a_few_gaps_work(client):
+    assert Ridge(client=client).fit("loans", "bad", ["log(max(fillna(income, 1), 1))"]).coef_ < 0
+    assert Ridge(encoding="onehot", bins=3, client=client).fit("loans", "bad", ["log(income)"]).coef_.size == 2
+
+
+def test_a_fill_that_was_learned_in_another_cohort_picks_out_no_rows_either(client):
+    model = LogisticRegression(impute=0, client=client).fit("loans", "bad", ["log(income)"], where="income > 30")
+    for measure in (model.log_likelihood, model.validate):
+        with pytest.raises(errors.TooFewRows, match=FEW_GAPS):
+            measure("loans", "bad")
