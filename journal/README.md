@@ -582,6 +582,8 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1451](1451-a-table-that-gives-every-score.md) | A points table that gives every score |
 | [1452](1452-levels-merge-by-risk.md) | Levels merge with their neighbours in risk |
 | [1453](1453-a-few-zeros-under-a-logarithm.md) | A few zeros under a logarithm |
+| [1454](1454-a-fill-by-comparisons-is-a-filter.md) | A fill by comparisons is a filter |
+| [1455](1455-a-sweep-of-fits.md) | A sweep of fits |
 | [1460](1460-a-code-is-not-a-number.md) | A code is not a number |
 | [1461](1461-a-recorded-script-names-levels.md) | A recorded script names levels |
 | [1470](1470-which-centralized-run-agrees.md) | Which centralized run agrees (R7) |
