@@ -18,13 +18,10 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
-import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.kernels.dense.Cellwise;
-import org.larkspur.kernels.dense.Products;
 
 /** The steps of a {@link RangeCheck} that engines may round differently. The others are its leaves, which the scan computes. */
 public final class RangedRecipe {
@@ -292,7 +289,7 @@ public final class RangedRecipe {
         RangeCheck.Step step = check.steps().get(at);
         RangedMatrix[] inputs =
                 step.inputs().stream().map(input -> values[input]).toArray(RangedMatrix[]::new);
-        values[at] = apply(node, inputs, broadcasts[at], rows);
+        values[at] = RangedSteps.apply(node, inputs, broadcasts[at], rows);
         values[at] = followingZeros(at, inputs, values[at], withLooseZeros);
         if (check.scope() == RangeCheck.Scope.FULL
                 ? meetsPole(at, values[at].value()) || isLongProduct(node)
@@ -305,7 +302,7 @@ public final class RangedRecipe {
         // Only cells of one row ever meet, so all rows can use the same names.
         values[at] = values[at].named(keys[at].a(), cell -> cell % node.cols());
         if (step.extremes().rows() > 0 && leaves.contains(at)) {
-            values[at] = atExtremes(values[at], leaf.apply(node), step.extremes());
+            values[at] = RangedSteps.atExtremes(values[at], leaf.apply(node), step.extremes());
         }
     }
 
@@ -352,14 +349,14 @@ public final class RangedRecipe {
             }
         }
         RowExpr node = nodes.get(at);
-        RangedMatrix own = apply(
+        RangedMatrix own = RangedSteps.apply(
                 node,
                 inputs.stream()
                         .map(input -> RangedMatrix.exact(values[input].value()))
                         .toArray(RangedMatrix[]::new),
                 broadcasts[at] == null ? null : RangedMatrix.exact(broadcasts[at].value()),
                 rows);
-        IntFunction<Matrix> rerun = sample -> valueOf(
+        IntFunction<Matrix> rerun = sample -> RangedSteps.valueOf(
                 node,
                 inputs.stream()
                         .map(input -> samples[input] == null ? values[input].value() : samples[input].sample(sample))
@@ -368,78 +365,5 @@ public final class RangedRecipe {
                 rows);
         samples[at] = SampledRanges.after(values[at], own.radii(own.full()), rerun, ~keys[at].a());
         values[at] = samples[at].ranges();
-    }
-
-    private static RangedMatrix apply(RowExpr node, RangedMatrix[] in, RangedMatrix factor, int rows) {
-        Matrix result = valueOf(
-                node,
-                Arrays.stream(in).map(RangedMatrix::value).toArray(Matrix[]::new),
-                factor == null ? null : factor.value(),
-                rows);
-        return switch (node.op()) {
-            case RowOp.Unary(UnaryOp function) -> CellRanges.unary(function, in[0], result);
-            case RowOp.Binary(BinaryOp function) -> CellRanges.binary(function, in[0], in[1], result);
-            case RowOp.Choose _ -> CellRanges.choice(in[0], in[1], in[2], result);
-            case RowOp.Product _ -> ShortSums.inProduct(in[0], factor, SumRanges.ofProduct(in[0], factor, result));
-            case RowOp.Fold(RowFold function) -> SumRanges.ofRows(function, in[0], result);
-            default -> RangedMatrix.rearranged(in, parts -> valueOf(node, parts, null, rows));
-        };
-    }
-
-    private static Matrix valueOf(RowExpr node, Matrix[] in, Matrix factor, int rows) {
-        Matrix first = in[0];
-        IntFunction<Matrix> whole = at -> Cellwise.repeat(in[at], rows, node.cols());
-        return switch (node.op()) {
-            case RowOp.Unary(UnaryOp function) -> Cellwise.map(function, first);
-            case RowOp.Binary(BinaryOp function) -> Cellwise.zip(function, first, in[1]);
-            case RowOp.Choose _ -> Cellwise.choose(whole.apply(0), whole.apply(1), whole.apply(2));
-            case RowOp.Product _ -> Products.times(first, factor);
-            case RowOp.Fold(RowFold function) ->
-                Cellwise.tabulate(first.rows(), 1, (row, _) -> PlainEvaluator.fold(function, first, row));
-            case RowOp.Select(int[] columns) ->
-                Cellwise.tabulate(first.rows(), columns.length, (row, col) -> first.get(row, columns[col]));
-            case RowOp.Concat _ -> sideBySide(in, rows, node.cols());
-            case RowOp.Source _,
-                    RowOp.Constant _,
-                    RowOp.HeldBy _,
-                    RowOp.RandomFold _,
-                    RowOp.Perturbed _,
-                    RowOp.Keep _,
-                    RowOp.Recall _ -> throw new IllegalArgumentException("a step that has no rounded input");
-        };
-    }
-
-    /** Gives the cells from which the extremes came their values and names. */
-    private static RangedMatrix atExtremes(RangedMatrix ranges, Matrix scanned, Matrix extremes) {
-        double[] values = ranges.value().values().clone();
-        RangedMatrix.Builder found = new RangedMatrix.Builder(ranges.shaped(values));
-        double[] names = new double[values.length];
-        for (int cell = 0; cell < values.length; cell++) {
-            int col = cell % ranges.cols();
-            for (int row = 0; row < extremes.rows() && ranges.full().get(cell).isOpen(); row += 2) {
-                if (scanned.values()[cell] == extremes.get(row, col) && extremes.get(row + 1, col) != CellNames.NONE) {
-                    values[cell] = extremes.get(row, col);
-                    names[cell] = extremes.get(row + 1, col);
-                }
-            }
-        }
-        for (int cell = 0; cell < values.length; cell++) {
-            found.copy(cell, ranges, cell);
-            found.name(cell, names[cell]);
-        }
-        return found.build();
-    }
-
-    private static Matrix sideBySide(Matrix[] parts, int rows, int cols) {
-        double[] all = new double[rows * cols];
-        int placed = 0;
-        for (Matrix part : parts) {
-            for (int row = 0; row < rows; row++) {
-                int from = part.rows() == 1 ? 0 : row * part.cols();
-                System.arraycopy(part.values(), from, all, row * cols + placed, part.cols());
-            }
-            placed += part.cols();
-        }
-        return new Matrix(rows, cols, all);
     }
 }
