@@ -598,6 +598,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1482](1482-bound-a-column-once.md) | Bound a column once |
 | [1483](1483-warming-up-is-most-of-a-short-life.md) | Warming up is most of a short-lived node's work |
 | [1484](1484-slower-passes-at-small-sites.md) | Slower passes at small sites: no gain shown |
+| [1485](1485-where-the-burst-stands.md) | Where the burst stands, and what is left |
 | [1489](1489-the-promises-under-faults.md) | The promises under faults, after the store's fourth format |
 | [1490](1490-why-conjugate-gradient-is-run-32-times.md) | Why conjugate gradient is run 32 times |
 | [1491](1491-a-cheaper-run-at-the-centre.md) | A cheaper run at the centre |
