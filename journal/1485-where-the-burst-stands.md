@@ -29,4 +29,4 @@ The longest job is one standardized descent that carries its scores. It makes 52
 
 ## The tests
 
-With [1483](1483-warming-up-is-most-of-a-short-life.md), `.ci/run` passed its 4,412 tests in 25:59 and 41,059 CPU seconds, on 32 hyperthreads with AVX-512. That is one run.
+With [1483](1483-warming-up-is-most-of-a-short-life.md), `.ci/run` passed its 4,412 tests in 25:59 and 41,059 CPU seconds, on 32 hyperthreads with AVX-512. That is one run. From a clean clone, `bin/test` passed its 3,538 in 7:02.
