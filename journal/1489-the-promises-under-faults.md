@@ -29,6 +29,9 @@ Each ends by killing every node and reading every job again at every coordinator
   All eight were noticed. 24 fragments failed on a damaged block, the sites wrote their tables again, and no job failed for it or began a new attempt.
 - Apart from those, no node logged an error.
 
+Three plans ran again at `a7ee9d40`, on eight cores each: `chaos` on seed 81411, `leaders` on 81412 and `sites` on 81413. They had 36 faults and 793 jobs, and no promise was violated.
+The worst of the 555 answers compared was off by 4.1e-12.
+
 ## What these runs do not show
 
 - No run adds or removes a site, upgrades a store, or makes the ledgers differ. So they say nothing of a removal, of the migration, or of jobs that only one ledger has.
