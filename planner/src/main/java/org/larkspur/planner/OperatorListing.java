@@ -270,6 +270,8 @@ final class OperatorListing {
             case Fragment.Extremes extremes -> extremes.greatest() ? "maxima" : "minima";
             case Fragment.Moments _ -> groups.mapOf(fragment).size() == 1 ? "X'X" : "masked cross product";
             case Fragment.Cross _, Fragment.KeptGramProduct _ -> "cross product";
+            case Fragment.LogisticPath _ -> "gradients along a path";
+            case Fragment.Curvature _ -> "bound on the curvature";
         };
     }
 

@@ -58,6 +58,8 @@ public final class CanonicalText {
             case Fragment.Cross _ -> "cross product";
             case Fragment.Moments _ -> "table of moments";
             case Fragment.KeptGramProduct product -> "kept table times " + of(product.factor(), bound);
+            case Fragment.LogisticPath _ -> "logistic gradients along a path";
+            case Fragment.Curvature _ -> "bound on the curvature";
         };
         return kind + " over " + fragment.cohort().base();
     }

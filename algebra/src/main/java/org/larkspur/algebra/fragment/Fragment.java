@@ -113,6 +113,80 @@ public sealed interface Fragment {
         }
     }
 
+    /**
+     * The logistic loss's gradient at every point of a path. In row i and at point k the score is {@code z = (x_i' basis)
+     * mixing[, k] + offset_i}, the probability {@code s = sigmoid(z)}, and the residual {@code weight_i (s - label_i)}.
+     *
+     * <p>The answer has a row for each point, and its cells add up over sites. For a design of d columns, the first d are
+     * the sum of {@code x_i} times the residual. Column d is the sum of {@code weight_i (softplus(z) - label_i z)}, and
+     * column d + 1 is {@link CoarseBounds#driftSchedule}. Each of these two is zero unless the terms ask for it.
+     *
+     * <p>Proofs rest on this accuracy, which holds for any number of rows:
+     *
+     * <ul>
+     *   <li>A cell of the design is the recipe's, to a few last places of the shifted and scaled cell.
+     *   <li>A score errs by no more than its two dot products may, in any order of their terms.
+     *   <li>A probability is within 4 * 2^-52 of that score's. The one that the gradient uses is within the terms' misfit
+     *       of that, in every row and at every point.
+     *   <li>A row's loss is good to a few last places of {@code softplus(z) + |z|}.
+     *   <li>A sum is good to 32 last places of the sum of its terms' magnitudes.
+     *   <li>A row of the design that is all zeros adds exactly zero to a gradient.
+     * </ul>
+     *
+     * <p>A site answers {@link Refusal#OUTSIDE_TERMS} unless every row is finite and meets the terms.
+     */
+    record LogisticPath(
+            Cohort cohort,
+            RowExpr design,
+            RowExpr label,
+            RowExpr weight,
+            RowExpr offset,
+            PathPoints points,
+            PathTerms terms)
+            implements Fragment {
+        public LogisticPath {
+            if (label.cols() != 1 || weight.cols() != 1 || offset.cols() != 1) {
+                throw new IllegalArgumentException("a label, a weight and an offset have one column each");
+            }
+            if (points.basis().rows() != design.cols()) {
+                throw new IllegalArgumentException("the points do not fit the design");
+            }
+        }
+
+        @Override
+        public List<RowExpr> operands() {
+            return List.of(design, label, weight, offset);
+        }
+
+        @Override
+        public LogisticPath with(Cohort cohort, List<RowExpr> operands) {
+            return new LogisticPath(
+                    cohort, operands.get(0), operands.get(1), operands.get(2), operands.get(3), points, terms);
+        }
+    }
+
+    /**
+     * Three upper bounds, 1 x 3, that add up over sites: on the largest eigenvalue of {@code t(design) %*% (weight *
+     * design)}, on its trace, and on the sum of the weights. Each is rounded up by {@link CoarseBounds#above}.
+     */
+    record Curvature(Cohort cohort, RowExpr design, RowExpr weight) implements Fragment {
+        public Curvature {
+            if (weight.cols() != 1) {
+                throw new IllegalArgumentException("a weight has one column");
+            }
+        }
+
+        @Override
+        public List<RowExpr> operands() {
+            return List.of(design, weight);
+        }
+
+        @Override
+        public Curvature with(Cohort cohort, List<RowExpr> operands) {
+            return new Curvature(cohort, operands.get(0), operands.get(1));
+        }
+    }
+
     /** The operands and the filters. */
     default List<RowExpr> roots() {
         return Stream.concat(operands().stream(), cohort().filters().stream()).toList();
@@ -126,6 +200,11 @@ public sealed interface Fragment {
             case Moments _ -> Lineage.of("moments");
             case KeptGramProduct product ->
                 Lineage.of("kept gram product").add(product.factor().lineage());
+            case LogisticPath path ->
+                Lineage.of("logistic path")
+                        .add(path.points().lineage())
+                        .add(path.terms().lineage());
+            case Curvature _ -> Lineage.of("curvature");
         };
         operands().forEach(operand -> hash.add(operand.lineage()));
         return hash.add(cohort().lineage()).build();
@@ -137,6 +216,8 @@ public sealed interface Fragment {
             case Cross cross -> cross.left().cols();
             case Moments moments -> moments.left().cols() + 1;
             case KeptGramProduct product -> product.left().cols();
+            case LogisticPath path -> path.points().count();
+            case Curvature _ -> 1;
         };
     }
 
@@ -147,6 +228,8 @@ public sealed interface Fragment {
             case Cross cross -> cross.right().cols();
             case Moments moments -> moments.right().cols() + 1;
             case KeptGramProduct product -> product.factor().cols();
+            case LogisticPath path -> path.design().cols() + 2;
+            case Curvature _ -> 3;
         };
     }
 }

@@ -90,6 +90,10 @@ public enum Refusal implements Answer {
             ErrorCode.LIMIT_EXCEEDED,
             "the names of the site's columns and levels are more than the coordinators keep",
             "Ask the site's owner to publish this dataset with fewer levels, or shorter names."),
+    OUTSIDE_TERMS(
+            ErrorCode.NUMERICALLY_UNSTABLE,
+            "a descent cannot run ahead, since a label, a weight or a score is missing or out of range",
+            "Run the loop one iteration at a time."),
     MALFORMED(ErrorCode.INTERNAL, "the site could not run the fragment", "Report this to the consortium's operator.");
 
     private final ErrorCode code;

@@ -41,6 +41,11 @@ public final class PlainEvaluator {
             case Fragment.KeptGramProduct product -> evaluate(product.asCross(), data);
             case Fragment.Extremes extremes -> new Cells(extremes(extremes, data));
             case Fragment.Cross cross -> new Cells(cross(cross, data));
+            case Fragment.LogisticPath path -> new Cells(PlainDescent.path(path, operandsInCohort(path, data)));
+            case Fragment.Curvature curvature -> {
+                List<Matrix> operands = operandsInCohort(curvature, data);
+                yield new Cells(PlainDescent.curvature(operands.get(0), operands.get(1)));
+            }
             case Fragment.Moments(Cohort cohort, RowExpr left, RowExpr right, RowExpr weight) -> {
                 RowExpr weighted = withOnes(right).zip(BinaryOp.MULTIPLY, weight);
                 yield new MomentTable(
@@ -51,14 +56,21 @@ public final class PlainEvaluator {
         };
     }
 
+    /** Whether every row of the cohort is finite and meets the path's terms, which {@link #evaluate} does not ask. */
+    public static boolean meetsTerms(Fragment.LogisticPath path, Map<DatasetName, Matrix> data) {
+        return PlainDescent.meetsTerms(path, operandsInCohort(path, data));
+    }
+
     private static RowExpr withOnes(RowExpr expr) {
         return RowExpr.concat(List.of(expr, RowExpr.ONE));
     }
 
     private static Matrix cross(Fragment.Cross cross, Map<DatasetName, Matrix> data) {
         List<Matrix> sides = operandsInCohort(cross, data);
-        Matrix left = sides.get(0);
-        Matrix right = sides.get(1);
+        return cross(sides.get(0), sides.get(1));
+    }
+
+    static Matrix cross(Matrix left, Matrix right) {
         return tabulate(left.cols(), right.cols(), (i, j) -> {
             double sum = 0;
             double lost = 0;
@@ -141,7 +153,7 @@ public final class PlainEvaluator {
         };
     }
 
-    private static Cell product(Matrix input, Matrix factor) {
+    static Cell product(Matrix input, Matrix factor) {
         return (row, col) -> {
             double sum = 0;
             for (int k = 0; k < factor.rows(); k++) {
@@ -195,7 +207,7 @@ public final class PlainEvaluator {
         return input.get(row, input.cols() == 1 ? 0 : col);
     }
 
-    private static Matrix tabulate(int rows, int cols, Cell cell) {
+    static Matrix tabulate(int rows, int cols, Cell cell) {
         double[] values = new double[rows * cols];
         for (int row = 0; row < rows; row++) {
             for (int col = 0; col < cols; col++) {
@@ -205,7 +217,7 @@ public final class PlainEvaluator {
         return new Matrix(rows, cols, values);
     }
 
-    private interface Cell {
+    interface Cell {
         double at(int row, int col);
     }
 }

@@ -50,6 +50,9 @@ final class Combine {
             case Fragment.Cross _, Fragment.KeptGramProduct _ ->
                 new Combined.Summed(
                         Total.of(partials.cells(), partials.cancelled()).ofProducts());
+            case Fragment.LogisticPath _, Fragment.Curvature _ ->
+                new Combined.Exact(
+                        new Reply.Value(Total.of(partials.cells(), List.of()).sum()));
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));

@@ -64,7 +64,11 @@ public final class HoistGram {
                 input.op().equals(new RowOp.Fold(RowFold.SUM))
                         ? sums(cohort, input.input(0), Bilinear.Part.TRACE)
                         : sums(cohort, input, Bilinear.Part.DIAGONAL);
-            case Fragment.Extremes _, Fragment.Moments _, Fragment.KeptGramProduct _ -> Optional.empty();
+            case Fragment.Extremes _,
+                    Fragment.Moments _,
+                    Fragment.KeptGramProduct _,
+                    Fragment.LogisticPath _,
+                    Fragment.Curvature _ -> Optional.empty();
         };
     }
 

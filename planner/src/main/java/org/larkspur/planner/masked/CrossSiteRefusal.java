@@ -79,7 +79,11 @@ public final class CrossSiteRefusal {
         String operator = switch (fragment) {
             case Fragment.Sums _ -> "sum";
             case Fragment.Extremes _ -> "minimum or maximum";
-            case Fragment.Cross _, Fragment.Moments _, Fragment.KeptGramProduct _ -> "product (%*%)";
+            case Fragment.Cross _,
+                    Fragment.Moments _,
+                    Fragment.KeptGramProduct _,
+                    Fragment.LogisticPath _,
+                    Fragment.Curvature _ -> "product (%*%)";
         };
         boolean filtered =
                 !fragment.cohort().filters().isEmpty() && groups.together(RowExpr.datasetsOf(fragment.operands()));

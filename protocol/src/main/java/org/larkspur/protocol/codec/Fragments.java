@@ -5,10 +5,13 @@ import static org.larkspur.protocol.codec.Nodes.NOTHING;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -36,7 +39,32 @@ final class Fragments {
             case Fragment.Cross _ -> wire.setCross(NOTHING);
             case Fragment.Moments _ -> wire.setMoments(NOTHING);
             case Fragment.KeptGramProduct product -> wire.setKeptGramProduct(Matrices.broadcast(product.factor()));
+            case Fragment.LogisticPath path -> wire.setLogisticPath(encode(path.points(), path.terms()));
+            case Fragment.Curvature _ -> wire.setCurvature(NOTHING);
         };
+    }
+
+    private static Wire.LogisticPath.Builder encode(PathPoints points, PathTerms terms) {
+        Wire.LogisticPath.Builder wire = Wire.LogisticPath.newBuilder()
+                .setBasis(Matrices.broadcast(points.basis()))
+                .setLoss(terms.loss())
+                .setBinaryLabel(terms.binaryLabel())
+                .setMostScore(terms.mostScore())
+                .setMisfit(terms.misfit())
+                .setSteadyRatio(terms.steadyRatio());
+        points.mixing().map(Matrices::broadcast).ifPresent(wire::setMixing);
+        return wire;
+    }
+
+    private static PathPoints pointsOf(Wire.LogisticPath wire) {
+        return new PathPoints(
+                Matrices.decode(wire.getBasis()),
+                wire.hasMixing() ? Optional.of(Matrices.decode(wire.getMixing())) : Optional.empty());
+    }
+
+    private static PathTerms termsOf(Wire.LogisticPath wire) {
+        return new PathTerms(
+                wire.getLoss(), wire.getBinaryLabel(), wire.getMostScore(), wire.getMisfit(), wire.getSteadyRatio());
     }
 
     static Fragment decode(Wire.Fragment wire, LongFunction<RowExpr> node) {
@@ -61,6 +89,16 @@ final class Fragments {
                         operand.apply(1),
                         operand.apply(2),
                         Matrices.decode(wire.getKeptGramProduct()));
+            case LOGISTIC_PATH ->
+                new Fragment.LogisticPath(
+                        cohort,
+                        operand.apply(0),
+                        operand.apply(1),
+                        operand.apply(2),
+                        operand.apply(3),
+                        pointsOf(wire.getLogisticPath()),
+                        termsOf(wire.getLogisticPath()));
+            case CURVATURE -> new Fragment.Curvature(cohort, operand.apply(0), operand.apply(1));
             case KIND_NOT_SET -> throw new IllegalArgumentException("a fragment of no kind");
         };
         require(fragment.operands().size() == wire.getOperandsCount(), "too many operands");

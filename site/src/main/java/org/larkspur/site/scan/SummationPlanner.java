@@ -42,7 +42,7 @@ final class SummationPlanner {
             case Fragment.Sums sums -> cross(sums.input(), RowExpr.ONE);
             case Fragment.Cross cross -> cross(cross.left(), cross.right());
             case Fragment.Extremes extremes -> List.of(new ExtremeSearch(extremes));
-            case Fragment.Moments _, Fragment.KeptGramProduct _ ->
+            case Fragment.Moments _, Fragment.KeptGramProduct _, Fragment.LogisticPath _, Fragment.Curvature _ ->
                 throw new IllegalArgumentException("not a plain aggregate");
         };
     }
