@@ -121,6 +121,22 @@ final class RangeVerification {
         return new BothArms.Path(proof.orElse(reviewed), forks, operands, own.reordered(), proof.isPresent());
     }
 
+    AggregateHistory history() {
+        return history;
+    }
+
+    /** For a replay that takes the sites' confirmation for granted, until it {@link #confirms} that. */
+    MeasuredRanges hopefulRanges(double tolerance) {
+        return measured(tolerance, Assumptions.FIRST, _ -> Finding.CONFIRMED);
+    }
+
+    boolean confirms(MeasuredRanges hopeful) throws InterruptedException {
+        List<WantedCheck> wanted = hopeful.wanted();
+        Map<Lineage, Reply> replies = ask(wanted);
+        return !hopeful.leftAHazardUnchecked()
+                && wanted.stream().allMatch(one -> findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
+    }
+
     /** Whether the last review has trusted a recipe that may have a kink, and that the sites have not checked. */
     boolean leftAHazardUnchecked() {
         return leftAHazardUnchecked;

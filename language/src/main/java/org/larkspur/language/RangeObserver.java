@@ -1,5 +1,8 @@
 package org.larkspur.language;
 
+import java.util.List;
+import java.util.function.Supplier;
+
 import java.util.Optional;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -30,6 +33,19 @@ public interface RangeObserver {
 
     /** Hears next of such a value if a zero in it may have the other sign in another engine. A proof ends by itself at one. */
     default void broadcastsLooseZero(Matrix value) {}
+
+    /**
+     * One central operator, once its result is known.
+     *
+     * @param operator a {@code BinaryOp} or {@code UnaryOp} if it is one, and empty if it only moves, drops or repeats cells
+     * @param inputs those that are matrices
+     */
+    record Operation(Optional<Object> operator, List<RangedMatrix> inputs, Matrix result) {}
+
+    /** The result's ranges. An observer that knows how errors are related may give narrower ones than those by cells. */
+    default RangedMatrix computes(Supplier<Operation> operation, Supplier<RangedMatrix> byCells) {
+        return byCells.get();
+    }
 
     RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place);
 

@@ -1,5 +1,7 @@
 package org.larkspur.planner;
 
+import org.larkspur.planner.loops.LoopPolicy;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -22,19 +24,21 @@ import org.larkspur.planner.rewrite.Stage;
  * @param stages those whose rewrites the plan may use
  */
 public record Forcing(
-        Optional<GramPlace> gram, Optional<MaterializationPolicy> rows, boolean naive, Set<Stage> stages) {
-    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), false, Set.of(Stage.values()));
+        Optional<GramPlace> gram, Optional<MaterializationPolicy> rows, Optional<LoopPolicy> loops, boolean naive, Set<Stage> stages) {
+    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), Optional.empty(), false, Set.of(Stage.values()));
 
     static final String GRAM = "gram";
     static final String ROWS = "rows";
+    static final String LOOPS = "loops";
 
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
     private static final Forcing NAIVE =
-            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP_ALL), true, Set.of());
+            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP_ALL), Optional.empty(), true, Set.of());
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();
         Optional<MaterializationPolicy> rows = Optional.empty();
+        Optional<LoopPolicy> loops = Optional.empty();
         boolean naive = false;
         for (Map.Entry<String, String> forced : alternatives.entrySet()) {
             String option = forced.getValue().toUpperCase(Locale.ROOT);
@@ -43,28 +47,27 @@ public record Forcing(
                 case "rows=fuse", "rows=keep", "rows=recompute" ->
                     rows = Optional.of(MaterializationPolicy.valueOf(option));
                 case "planner=naive" -> naive = true;
-                // The API accepts both, and every loop is stepped.
-                case "loops=step", "loops=predict" -> {}
+                case "loops=step", "loops=predict" -> loops = Optional.of(LoopPolicy.valueOf(option));
                 default ->
                     throw new LarkspurException(
                             ErrorCode.SCRIPT_ERROR,
                             "that is not an alternative that can be forced",
-                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute and planner=naive.");
+                            "The alternatives are gram=scan|sites|centre, rows=fuse|keep|recompute, loops=step|predict and planner=naive.");
             }
         }
-        return naive ? NAIVE : new Forcing(gram, rows, false, NONE.stages);
+        return naive ? NAIVE : new Forcing(gram, rows, loops, false, NONE.stages);
     }
 
     /** The scan stage goes with the logical one, since approvals cover it only beside that. */
     Forcing without(Stage stage) {
         Set<Stage> left = new HashSet<>(stages);
         left.removeAll(stage == Stage.LOGICAL ? Set.of(stage, Stage.SCAN) : Set.of(stage));
-        return new Forcing(gram, rows, naive, left);
+        return new Forcing(gram, rows, loops, naive, left);
     }
 
     /** Keeps to the script's own order of operations. */
     public Forcing asWritten() {
-        return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), false, stages);
+        return new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP), loops, false, stages);
     }
 
     public boolean leavesThePlanOpen() {

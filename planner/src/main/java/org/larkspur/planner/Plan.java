@@ -37,6 +37,13 @@ public record Plan(
     /** @param gram empty if there was no choice to make */
     public record CallSitePlan(long times, Optional<GramDecision> gram) {}
 
+    List<PlanNode.Loop> loops() {
+        return roots.stream()
+                .filter(PlanNode.Loop.class::isInstance)
+                .map(PlanNode.Loop.class::cast)
+                .toList();
+    }
+
     /** A call site that the rehearsal did not reach is scanned, unless something else is forced. */
     public CallSitePlan at(CallSite origin) {
         CallSitePlan foreseen = callSites.get(origin);

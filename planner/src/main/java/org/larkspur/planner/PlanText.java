@@ -1,5 +1,10 @@
 package org.larkspur.planner;
 
+import org.larkspur.planner.loops.LoopPolicy;
+import java.util.Optional;
+import org.larkspur.planner.physical.PlanNode;
+import java.util.stream.Stream;
+
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,21 +31,21 @@ final class PlanText {
 
     private PlanText() {}
 
-    static String of(Plan plan, List<Explanation.Operator> operators, List<String> warnings, boolean endedEarly) {
+    static String of(Plan plan, Estimate estimate, List<Explanation.Choice> choices, List<Explanation.Operator> operators, List<String> remarks, boolean endedEarly) {
         StringBuilder text = new StringBuilder(listing(operators));
         text.append('\n')
                 .append(PRICES.formatted("", "round trips", "from sites", "to sites", "passes", "memory", "seconds"));
-        text.append(price("this plan", plan.estimate()));
-        if (plan.estimate().maskedBytes() > 0) {
+        text.append(price("this plan", estimate));
+        if (estimate.maskedBytes() > 0) {
             text.append(String.format(
                     Locale.ROOT,
                     "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",
-                    new ByteSize(plan.estimate().maskedBytes()),
-                    plan.estimate().maskedSeconds()));
+                    new ByteSize(estimate.maskedBytes()),
+                    estimate.maskedSeconds()));
             text.append(
                     "Each flag that meets a flag or a filter of the other side's adds about two columns to that.\n");
         }
-        for (Explanation.Choice choice : plan.choices().stream()
+        for (Explanation.Choice choice : choices.stream()
                 .filter(any -> any.alternatives().size() > 1)
                 .toList()) {
             text.append("%nchoice '%s', line %d: %s%n".formatted(choice.name(), choice.line(), choice.subject()));
@@ -48,7 +53,7 @@ final class PlanText {
                     .forEach(alternative -> text.append(price(
                             (alternative.chosen() ? "  * " : "    ") + alternative.name(), alternative.estimate())));
         }
-        warnings.forEach(warning -> text.append('\n').append(warning).append('\n'));
+        remarks.forEach(remark -> text.append('\n').append(remark).append('\n'));
         if (!plan.guessedSizes().isEmpty()) {
             text.append(
                     "%nThe data decides a size or a count in line %s. It is guessed here, and the plan is revised once it is known.%n"
@@ -60,6 +65,27 @@ final class PlanText {
             text.append("\nThe rest of the script depends on the data, and is planned as it runs.\n");
         }
         return text.toString();
+    }
+
+    /**
+     * For each loop of many round trips, whether it runs ahead or why it does not.
+     *
+     * @param unproved why no proof covers the descent, if none does
+     */
+    static Stream<String> onLoops(Plan plan, Optional<DescentChoice> descent, Optional<String> unproved) {
+        return plan.loops().stream().flatMap(loop -> {
+            String stepped = "The loop in line " + loop.line() + " is stepped, since ";
+            if (descent.filter(found -> found.line() == loop.line()).isEmpty()) {
+                boolean isLong = loop.subtree()
+                        .filter(node -> node instanceof PlanNode.Combine && plan.usages().containsKey(node))
+                        .anyMatch(node -> plan.usages().get(node).times() >= DescentChoice.FEWEST_TURNS);
+                return Stream.of(stepped + "only a script's one logistic descent can run ahead.")
+                        .filter(_ -> isLong && plan.forcing().leavesThePlanOpen());
+            }
+            return unproved.map(reason -> Stream.of(stepped + reason + "."))
+                    .orElseGet(() -> Stream.of("The loop in line " + loop.line() + " runs ahead. If its error cannot be proven to be within the tolerance, it is stepped as listed above.")
+                            .filter(_ -> descent.get().policy() == LoopPolicy.PREDICT));
+        });
     }
 
     /** One row for each line and place, or if that is still too long, for each loop and each stretch between loops. */

@@ -1,5 +1,14 @@
 package org.larkspur.planner;
 
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.cost.CostModel;
+import org.larkspur.language.Demand;
+import org.larkspur.planner.cost.Estimate;
+import org.larkspur.planner.loops.LogisticModel;
+import org.larkspur.language.Speculation;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +68,20 @@ public final class Planner {
     }
 
     public Explanation explain(Forcing forcing) {
-        return PlanningBudget.within(timeLimit, () -> explanation(forcing));
+        return explain(forcing, Optional::empty);
+    }
+
+    /** @param objection tells why no proof will cover the script's descent, if none will */
+    public Explanation explain(Forcing forcing, Supplier<Optional<String>> objection) {
+        return PlanningBudget.within(timeLimit, () -> explanation(forcing, objection));
+    }
+
+    public Optional<DescentChoice> descentIn(Plan plan) {
+        return DescentChoice.in(plan, new CostModel(groups, conditions));
+    }
+
+    public ModelQuestions questionsOf(LogisticModel model, Demand first) {
+        return new ModelQuestions(model, CallSite.of(first.line(), first.fragment()), groups);
     }
 
     private Plan cheapest(Forcing forcing) {
@@ -69,15 +91,23 @@ public final class Planner {
         return search(forecast, forcing, Optional.empty());
     }
 
-    private Explanation explanation(Forcing forcing) {
+    private Explanation explanation(Forcing forcing, Supplier<Optional<String>> objection) {
         Rehearsal rehearsal = script.rehearse(args, catalog, forcing.speculation());
         foreseen.put(forcing, DryRun.forecast(rehearsal, groups, forcing.stages()));
         Plan plan = search(foreseen.get(forcing), forcing, Optional.empty());
         List<Explanation.Operator> operators = new OperatorListing(plan, rehearsal, groups).operators();
         // A revision may yet find a use for what is forced.
         List<String> warnings = plan.guessedSizes().isEmpty() ? forcing.unmetBy(plan.choices()) : List.of();
-        String text = PlanText.of(plan, operators, warnings, rehearsal.endedEarly());
-        return new Explanation(plan.estimate(), operators, plan.choices(), warnings, text);
+        Optional<DescentChoice> found = descentIn(plan);
+        Optional<String> unproved = found.flatMap(_ -> objection.get());
+        Optional<DescentChoice> descent = found.filter(_ -> unproved.isEmpty());
+        Estimate estimate = descent.map(DescentChoice::estimate).orElse(plan.estimate());
+        List<Explanation.Choice> choices = Stream.concat(plan.choices().stream(), descent.map(DescentChoice::choice).stream())
+                .toList();
+        List<String> remarks = Stream.concat(PlanText.onLoops(plan, found, unproved), warnings.stream())
+                .toList();
+        String text = PlanText.of(plan, estimate, choices, operators, remarks, rehearsal.endedEarly());
+        return new Explanation(estimate, operators, choices, warnings, text);
     }
 
     /**
@@ -107,8 +137,16 @@ public final class Planner {
 
     /** Runs of one plan that are given the same replies ask the same questions. Starting one costs next to nothing. */
     public PlannedRun start(Plan plan, Rounding rounding) {
-        Execution execution =
-                script.start(args, catalog, rounding, plan.forcing().speculation());
+        return start(plan, rounding, script.start(args, catalog, rounding, plan.forcing().speculation()));
+    }
+
+    /** A run that asks only what it will use, for a caller that answers some of that itself. */
+    public Execution startUnplanned(Rounding rounding) {
+        return script.start(args, catalog, rounding, Speculation.OFF);
+    }
+
+    /** Answers by the plan whatever the execution demands. */
+    public PlannedRun start(Plan plan, Rounding rounding, Execution execution) {
         Lowering lowering = new Lowering(groups, rounding);
         Replanner replanner = new Replanner(plan, lowering, memory, rounding.isExact());
         // A run is kept, even once it has ended, until the check that it belongs to is over. Each begins with an exact

@@ -218,6 +218,12 @@ public final class AggregateHistory {
         return true;
     }
 
+    /** Whether a pair of perturbed runs has shown how far rounding moves the aggregate. */
+    public boolean hasMeasured(Fragment aggregate) {
+        Entry entry = entryOf(aggregate);
+        return entry != null && (entry.refusal != null || entry.runs >= 2);
+    }
+
     Entry entryOf(Fragment aggregate) {
         return entries.get(aggregate.lineage());
     }

@@ -1,5 +1,9 @@
 package org.larkspur.coordinator.driver;
 
+import org.larkspur.planner.DescentChoice;
+import java.util.Optional;
+import org.larkspur.accuracy.loops.ProvenLoop;
+
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -49,7 +53,7 @@ public final class Driver implements Engine {
         Script script = compile(submission);
         Catalog catalog = consortium.catalog();
         Planner planner = new Planner(script, submission.args(), catalog, consortium);
-        Explanation explanation = planner.explain(Forcing.parse(options.force()));
+        Explanation explanation = planner.explain(Forcing.parse(options.force()), () -> ProvenLoop.objection(planner));
         LongLoops.check(script, submission.args(), catalog, explanation);
         rehearsed.keep(submission, planner);
         return explanation;
@@ -66,7 +70,18 @@ public final class Driver implements Engine {
         Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
         rehearsed.take(submission).ifPresent(planner::learnFrom);
         ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
-        return checked(planner, forcing, log, options.tolerance());
+        Plan plan = planner.plan(forcing);
+        Optional<DescentChoice> descent = planner.descentIn(plan);
+        if (descent.isPresent()) {
+            switch (ProvenLoop.run(planner, plan, descent.get().policy(), log, options.tolerance())) {
+                case ProvenLoop.Outcome.Proven(AccuracyVerdict.Vouched verdict, int passes, int evaluations, int turns) -> {
+                    return resultOf(verdict, new JobResult.Prediction(passes, evaluations, turns));
+                }
+                case ProvenLoop.Outcome.GivenUp(String reason) ->
+                    LOG.info("{} steps its loop beside a perturbed run, since {}", attempt, reason);
+            }
+        }
+        return checked(planner, plan, log, options.tolerance());
     }
 
     @Override
@@ -91,26 +106,26 @@ public final class Driver implements Engine {
     }
 
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
-    private JobResult checked(Planner planner, Forcing forcing, ReplyLog log, double tolerance)
+    private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance)
             throws InterruptedException {
-        Plan plan = planner.plan(forcing);
+        Forcing forcing = plan.forcing();
         AccuracyVerdict verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log)
                 .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
         return switch (verdict) {
-            case AccuracyVerdict.Vouched vouched -> resultOf(vouched);
+            case AccuracyVerdict.Vouched vouched -> resultOf(vouched, JobResult.Prediction.NONE);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             case AccuracyVerdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
-                checked(planner, forcing.asWritten(), log, tolerance);
+                checked(planner, planner.plan(forcing.asWritten()), log, tolerance);
             case AccuracyVerdict.Replan(Forcing safer) -> {
                 LOG.info("a premise failed; starting again with the rewrites of {}", safer.stages());
-                yield checked(planner, safer, log, tolerance);
+                yield checked(planner, planner.plan(safer), log, tolerance);
             }
             case AccuracyVerdict.Unstable unstable -> throw unstable.reason();
         };
     }
 
-    private static JobResult resultOf(AccuracyVerdict.Vouched vouched) {
+    private static JobResult resultOf(AccuracyVerdict.Vouched vouched, JobResult.Prediction prediction) {
         List<Progress.Output> outputs = vouched.result().outputs();
         return new JobResult(
                 IntStream.range(0, outputs.size())
@@ -120,6 +135,6 @@ public final class Driver implements Engine {
                                 outputs.get(i).names(),
                                 vouched.estimatedErrors().get(i)))
                         .toList(),
-                vouched.result().printed());
+                vouched.result().printed(), prediction);
     }
 }

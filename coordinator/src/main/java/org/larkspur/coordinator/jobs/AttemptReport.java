@@ -24,7 +24,7 @@ public record AttemptReport(
 
     private static final int MAX_PRINTED_CHARACTERS = 200_000;
 
-    /** The last three are zero, except in the reports of releases that predicted loops. */
+    /** The last three are zero unless the job has completed with a loop that ran ahead. */
     public record Stats(
             long roundTrips,
             long bytesFromSites,
@@ -55,7 +55,9 @@ public record AttemptReport(
                     output.name(), value.rows(), value.cols(), output.names(), output.estimatedError(), cells));
             cells += value.values().length;
         }
-        return new AttemptReport(versions, stats, described, abridge(result.printed()), null);
+        JobResult.Prediction loop = result.prediction();
+        Stats whole = new Stats(stats.roundTrips, stats.bytesFromSites, stats.bytesToSites, loop.passes(), loop.evaluations(), loop.iterations());
+        return new AttemptReport(versions, whole, described, abridge(result.printed()), null);
     }
 
     AttemptReport failed(JobError failure) {

@@ -337,7 +337,7 @@ class DescentsTest {
     }
 
     /** Eight columns of which one is an intercept and one skewed, a label, counts, a weight, an amount and a grade. */
-    private static Matrix loans() {
+    static Matrix loans() {
         return table(13, (row, col) -> {
             SplittableRandom random = new SplittableRandom(row);
             double common = random.nextGaussian();

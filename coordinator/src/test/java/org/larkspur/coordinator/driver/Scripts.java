@@ -21,6 +21,8 @@ import org.larkspur.language.machine.Script;
 record Scripts(MemoryConsortium consortium, String opening) {
     static final RunOptions STEPPED = new RunOptions(1e-9, Map.of("loops", "step"));
 
+    static final RunOptions PREDICTED = new RunOptions(1e-9, Map.of("loops", "predict"));
+
     interface Cell {
         double at(int row, int col);
     }
@@ -36,13 +38,14 @@ record Scripts(MemoryConsortium consortium, String opening) {
     }
 
     Matrix run(String script, RunOptions options) throws InterruptedException {
+        return result(script, options).outputs().getFirst().value();
+    }
+
+    JobResult result(String script, RunOptions options) throws InterruptedException {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         try (RecoveryLog log = new RecoveryLog()) {
             return new Driver(consortium)
-                    .run(attempt, submission(script), options, log)
-                    .outputs()
-                    .getFirst()
-                    .value();
+                    .run(attempt, submission(script), options, log);
         }
     }
 

@@ -201,8 +201,7 @@ public final class RangeTracker {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void computed(Lazy<?> node, Track track, RangedMatrix[] inputs, Matrix result) {
-        RangeRule.Ruled ruled = node.recipe instanceof RangeRule.Ruled given ? given : null;
+    private RangedMatrix byCells(Lazy<?> node, RangeRule.Ruled ruled, RangedMatrix[] inputs, Matrix result) {
         RangedMatrix ranges = Arrays.stream(inputs)
                 .filter(input -> input != null && input.value() == result)
                 .filter(_ -> ruled == null)
@@ -211,6 +210,20 @@ public final class RangeTracker {
         if (observer.proves() && ruled != null && !provable.allow(ruled, inputs, ranges)) {
             throw undecided("a step that no proof covers");
         }
+        return ranges;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void computed(Lazy<?> node, Track track, RangedMatrix[] inputs, Matrix result) {
+        RangeRule.Ruled ruled = node.recipe instanceof RangeRule.Ruled given ? given : null;
+        RangedMatrix ranges = observer.computes(
+                () -> new RangeObserver.Operation(
+                        Optional.ofNullable(ruled)
+                                .filter(step -> step.rule() != RangeRule.MOVES)
+                                .map(RangeRule.Ruled::operator),
+                        Arrays.stream(inputs).filter(Objects::nonNull).toList(),
+                        result),
+                () -> byCells(node, ruled, inputs, result));
         if (track.restsOnLoop && ruled != null && onlyShrinksWithItsOperands(ruled.operator(), inputs)) {
             ranges = ranges.withoutBoundedKinks();
         }

@@ -1,5 +1,7 @@
 package org.larkspur.planner.cost;
 
+import org.larkspur.algebra.rows.RowExpr;
+
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,6 +23,9 @@ import org.larkspur.planner.rewrite.SiteGroups;
 public final class CostModel {
     private static final int TABLES_REMEMBERED = 1 << 14;
 
+    private static final int PASSES_OF_A_PREDICTION = 10;
+    private static final int RANK_OF_A_PATH = 40;
+
     private final SiteGroups groups;
     private final Conditions conditions;
     private final Map<Integer, Map<FederationMap, GroupRates>> rates = new HashMap<>();
@@ -37,6 +42,19 @@ public final class CostModel {
         tally.charge(node, passes.iterator());
         tally.endRound();
         return tally.seconds();
+    }
+
+    /** Of running a descent ahead: the design's X'X, the passes of the guess, and one over the whole path. */
+    public Estimate ofPrediction(RowExpr design, long turns) {
+        GroupRates group = ratesOf(groups.mapOf(design.datasets()).getFirst(), 0);
+        int cols = design.cols();
+        long rank = Math.min(turns, RANK_OF_A_PATH);
+        long out = group.sites() * Double.BYTES * (cols * (cols / 2 + 2 * rank + turns));
+        long in = group.sites() * Double.BYTES * rank * (3L * cols + turns);
+        double flops = (double) cols * cols + 8.0 * rank * cols + 4.0 * Math.min(rank * (cols + turns), turns * cols);
+        double ofPass = group.secondsOfATrip() + cols * group.secondsPerColumn();
+        return Estimate.of(PASSES_OF_A_PREDICTION, PASSES_OF_A_PREDICTION, PASSES_OF_A_PREDICTION * ofPass + flops * group.secondsPerFlop())
+                .plus(Estimate.ofTraffic(out, in, (out + in) * group.secondsPerByte()));
     }
 
     Load loadOf(Coverage table) {

@@ -262,6 +262,17 @@ public final class Bilinear {
         return Optional.of(shaped(symmetric ? mirrored(cells) : cells));
     }
 
+    /** Its value with no guard against lost digits, and NaN in the cells that rest on a withheld one. */
+    Matrix cellsWithGaps(List<GramTable> tables) {
+        double[] cells = new double[leftCols * rightCols];
+        for (int b = 0; b < blocks.size(); b++) {
+            Block block = blocks.get(b);
+            tables.get(b)
+                    .contract(block.first(), block.second(), false, false, (i, j, value, _, _) -> cells[cellOf(block, i, j)] += value);
+        }
+        return shaped(cells);
+    }
+
     private Matrix shaped(double[] cells) {
         return part == Part.WHOLE ? new Matrix(leftCols, rightCols, cells) : Matrix.row(cells);
     }

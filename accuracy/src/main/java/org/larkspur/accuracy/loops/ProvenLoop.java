@@ -1,0 +1,226 @@
+package org.larkspur.accuracy.loops;
+
+import org.larkspur.accuracy.AccuracyVerdict;
+import java.util.Arrays;
+import org.larkspur.accuracy.proof.Curvature;
+import org.larkspur.accuracy.proof.DescentBound;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.accuracy.proof.EvaluatedPath;
+import org.larkspur.algebra.LarkspurException;
+import java.util.List;
+import org.larkspur.planner.loops.LoopPolicy;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.accuracy.MeasuredAggregates;
+import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.language.value.MemoryAccount;
+import org.larkspur.planner.ModelQuestions;
+import org.larkspur.accuracy.proof.Norms;
+import java.util.Optional;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.planner.Plan;
+import org.larkspur.planner.Planner;
+import org.larkspur.language.Progress;
+import org.larkspur.accuracy.proof.ProvenRanges;
+import org.larkspur.accuracy.proof.Recognition;
+import org.larkspur.accuracy.ReplySource;
+import org.larkspur.language.Rounding;
+import java.util.function.UnaryOperator;
+import org.larkspur.accuracy.proof.Unproved;
+
+/**
+ * One try at a script with a logistic descent. The script's result rests only on replies that the sites computed, for every turn
+ * and every row, and is returned only if a proof bounds its error. A guess at the path decides nothing but where they compute.
+ */
+public final class ProvenLoop {
+    /** Each of the guess, the skeleton and the sites' shortcut may use this share of the room that rounding leaves. */
+    private static final double SHARE_OF_ROOM = 1.0 / 16;
+
+    /** A wider tolerance does not loosen them further. */
+    private static final double WIDEST_TOLERANCE = 1e-9;
+
+    private static final double TIGHTEST_SKELETON = 0x1p-49;
+    private static final String OTHERS_IN_DOUBT = "rounding may decide one of the script's other aggregates";
+    private static final int COPIES_OF_A_PATH = 16;
+
+    private final Planner planner;
+    private final TracedLoop traced;
+    private final MeasuredAggregates others;
+    private final LoopSites sites;
+    private final LoopSites.Survey survey;
+    private final double tolerance;
+    private int passes;
+    private int evaluations;
+
+    /** What came of a try. */
+    public sealed interface Outcome {
+        /** The counts are zero for a loop that was stepped. */
+        record Proven(AccuracyVerdict.Vouched verdict, int passes, int evaluations, int turns) implements Outcome {}
+
+        /** The script is to be stepped beside perturbed runs. */
+        record GivenUp(String reason) implements Outcome {}
+    }
+
+    /** A run under the proof. */
+    private record Replay(Progress.Finished result, List<Double> errors, MeasuredRanges ranges, int turns) {
+        double widest() {
+            return errors.stream().reduce(0.0, Math::max);
+        }
+    }
+
+    private ProvenLoop(Planner planner, Plan plan, ReplySource source, double tolerance) throws InterruptedException {
+        this.planner = planner;
+        this.tolerance = tolerance;
+        this.traced = TracedLoop.of(planner, plan, source);
+        this.others = MeasuredAggregates.of(
+                        rounding -> planner.start(plan, rounding, traced.beside(rounding)), source, tolerance)
+                .orElseThrow(() -> new Unproved(OTHERS_IN_DOUBT));
+        this.sites = new LoopSites(traced.questions(), source);
+        long width = traced.start().rows();
+        MemoryAccount.current()
+                .hold(ProvenLoop.class, width * (4 * width + (long) COPIES_OF_A_PATH * traced.recognition().turns()));
+        this.survey = sites.survey(traced.start());
+    }
+
+    /** Why no proof will cover the script's descent, as far as that shows without any data. */
+    public static Optional<String> objection(Planner planner) {
+        try {
+            TracedLoop _ = TracedLoop.rehearsed(planner);
+            return Optional.empty();
+        } catch (Unproved unproved) {
+            return Optional.of(unproved.getMessage());
+        } catch (LarkspurException failure) {
+            // Any other failure may be that of the made-up values.
+            return Optional.of(reasonFor(failure)).filter(_ -> failure.code() == ErrorCode.NUMERICALLY_UNSTABLE);
+        }
+    }
+
+    /** It fails only if the job is cancelled or has lost a site. Any other failure is left for the stepped script to meet. */
+    public static Outcome run(Planner planner, Plan plan, LoopPolicy policy, ReplySource source, double tolerance)
+            throws InterruptedException {
+        try {
+            return new ProvenLoop(planner, plan, source, tolerance).run(policy);
+        } catch (Unproved unproved) {
+            return new Outcome.GivenUp(unproved.getMessage());
+        } catch (LarkspurException failure) {
+            return new Outcome.GivenUp(reasonFor(failure));
+        } catch (LoopSites.Interrupted interrupted) {
+            throw (InterruptedException) interrupted.getCause();
+        } finally {
+            MemoryAccount.current().hold(ProvenLoop.class, 0);
+        }
+    }
+
+    private static String reasonFor(LarkspurException failure) {
+        return switch (failure.code()) {
+            case CANCELLED, SITE_UNREACHABLE, VERSION_UNAVAILABLE -> throw failure;
+            default -> "its proof stops at line " + failure.line();
+        };
+    }
+
+    private Outcome run(LoopPolicy policy) throws InterruptedException {
+        Matrix start = traced.start();
+        SteppedPath stepped = new SteppedPath(sites);
+        PathGuesser guesser = new PathGuesser(
+                gradient -> {
+                    AskedPoints asked = rehearse(guessing(gradient));
+                    return asked.rows(asked.turns());
+                },
+                survey.moments(),
+                start.values(),
+                SHARE_OF_ROOM * Math.min(tolerance, WIDEST_TOLERANCE));
+        guesser.learn(start.transpose(), Matrix.row(stepped.gradient(0, start)));
+        GuessedReplies rough = guessing(guesser::gradient);
+        double forecast = replay(rough).widest();
+        Unproved.unless(forecast <= tolerance, "rounding alone would leave its proof too wide");
+        if (policy == LoopPolicy.PREDICT && settles(guesser)) {
+            return ahead(guesser, Math.min(tolerance - forecast, WIDEST_TOLERANCE));
+        }
+        AskedPoints asked = rehearse(stepped);
+        if (steadyRatio() > 0) {
+            stepped.takeSlopesFrom(evaluate(asked, WIDEST_TOLERANCE));
+        }
+        return new Outcome.Proven(verdictOf(replay(stepped)), 0, 0, 0);
+    }
+
+    private boolean settles(PathGuesser guesser) {
+        for (Optional<Matrix> wanted = guesser.wanted(); wanted.isPresent(); wanted = guesser.wanted()) {
+            guesser.learn(wanted.get(), sites.gradients(wanted.get()));
+            passes++;
+            evaluations += wanted.get().rows();
+        }
+        return !guesser.gaveUp();
+    }
+
+    /** If the proof is too wide, the true gradients correct the guess, and a second pass spares nothing. */
+    private Outcome ahead(PathGuesser guesser, double room) throws InterruptedException {
+        AskedPoints asked = rehearse(guessing(guesser::gradient));
+        SitePath path = evaluate(asked, room);
+        Replay replay = replay(path);
+        if (!(replay.widest() <= tolerance)) {
+            Matrix points = asked.rows(asked.turns());
+            double[] gradients = asked.turns().stream()
+                    .flatMapToDouble(turn -> Arrays.stream(path.gradient(turn)))
+                    .toArray();
+            guesser.learn(points, new Matrix(points.rows(), points.cols(), gradients));
+            replay = replay(evaluate(rehearse(guessing(guesser::gradient)), 0));
+        }
+        return new Outcome.Proven(verdictOf(replay), passes, evaluations, replay.turns);
+    }
+
+    /** @param room the relative error that the coefficients can still afford */
+    private SitePath evaluate(AskedPoints asked, double room) {
+        Recognition loop = traced.recognition();
+        List<Integer> order = asked.turnsFirst();
+        double ofTurn = SHARE_OF_ROOM * room * (1 - loop.recurrence().momentum()) / asked.turns().size();
+        Skeleton skeleton = Skeleton.of(asked.rows(order), Math.max(TIGHTEST_SKELETON, ofTurn / 2));
+        Curvature rows = survey.curvature();
+        double length = Norms.of(asked.get(asked.turns().getLast()).values());
+        int exponent = Math.getExponent(
+                SHARE_OF_ROOM * room * length / (loop.gain() * Math.sqrt(rows.largest() * rows.weight())));
+        passes++;
+        evaluations += order.size();
+        return sites.evaluate(
+                new PathPoints(skeleton.basis(), Optional.of(skeleton.mixing())),
+                order,
+                Math.scalb(1.0, Math.clamp(exponent + 1L, -48, -38)),
+                steadyRatio());
+    }
+
+    private double steadyRatio() {
+        return DescentBound.steadyRatio(traced.recognition(), survey.curvature());
+    }
+
+    private GuessedReplies guessing(UnaryOperator<double[]> gradient) {
+        return new GuessedReplies((_, point) -> gradient.apply(point), survey.moments().weight() * Math.log(2));
+    }
+
+    private AskedPoints rehearse(LoopReplies replies) {
+        AnsweredLoop run = new AnsweredLoop(replies).running(planner.startUnplanned(Rounding.NONE));
+        run.finish(others::settle);
+        return run.points();
+    }
+
+    private AccuracyVerdict.Vouched verdictOf(Replay replay) throws InterruptedException {
+        Unproved.unless(replay.widest() <= tolerance, "its proof is too wide for an output or a branch");
+        Unproved.unless(others.areConfirmed(replay.ranges), OTHERS_IN_DOUBT);
+        return new AccuracyVerdict.Vouched(replay.result, replay.errors);
+    }
+
+    /** A branch that the ranges leave open makes every error infinite. */
+    private <P extends LoopReplies & EvaluatedPath> Replay replay(P path) {
+        ModelQuestions questions = traced.questions();
+        DescentBound bound = new DescentBound(traced.recognition(), survey.curvature(), path, questions.mostScore());
+        MeasuredRanges measured = others.ranges();
+        AnsweredLoop run = new AnsweredLoop(path);
+        ProvenRanges ranges = new ProvenRanges(bound, Optional.of(measured), run::find);
+        Progress.Finished result = run.telling((_, asked) -> Unproved.unless(
+                        asked.map(questions::covers).orElse(true), "its values decide what it asks of the sites"))
+                .running(planner.startUnplanned(ranges))
+                .finish(others::settle);
+        return new Replay(
+                result,
+                run.forks().isEmpty() ? ranges.errors() : List.of(Double.POSITIVE_INFINITY),
+                measured,
+                bound.turns());
+    }
+}

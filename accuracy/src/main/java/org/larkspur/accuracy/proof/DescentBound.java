@@ -1,0 +1,145 @@
+package org.larkspur.accuracy.proof;
+
+import java.util.Arrays;
+import org.larkspur.planner.loops.LogisticModel;
+
+/**
+ * Proves a radius for each turn of a descent that is given the gradients of an {@link EvaluatedPath}. It bounds the distance between
+ * the evaluated points and those of the exact run. The evaluated points miss the recurrence by the second differences of their gaps,
+ * which are known, so a poor guess only makes the radius wide.
+ */
+public final class DescentBound extends LoopErrors {
+    static final String LONG_STEP = "its step is too long for its columns to be proven stable";
+
+    /** Half of the most that the sigmoid's slope changes by, for each unit of the score. */
+    private static final double BEND = 0.05;
+
+    /** Covers the rounding of the bounds' own arithmetic, and products of errors that are left out. */
+    private static final double MARGIN = 1.001;
+
+    private final Recurrence rule;
+    private final Curvature rows;
+    private final EvaluatedPath path;
+    private final double mostScore;
+    private final double steepest;
+    private final double stiffest;
+    private final double steadyRatio;
+    private ReplyErrors replies;
+    private Recurrence.Expectation expected;
+    private Energy energy;
+    private EvaluatedPath.Drift drift = EvaluatedPath.Drift.NONE;
+    private int lastPoint;
+    private double lastStep;
+    private double[] gap;
+    private double[] nextGap;
+    private double radius;
+    private double lengthOfNextGap;
+
+    /** The last gradient's error beyond what the Hessian makes of its point's error. */
+    private double miss;
+
+    /** @param mostScore what the sites have confirmed that no score exceeds */
+    public DescentBound(Recognition loop, Curvature rows, EvaluatedPath path, double mostScore) {
+        this.rule = loop.recurrence();
+        this.rows = rows;
+        this.path = path;
+        this.mostScore = mostScore;
+        this.steepest = steepest(loop, rows);
+        this.stiffest = stiffest(loop, rows);
+        this.steadyRatio = steadyRatio(loop, rows);
+        this.expected = rule.start();
+    }
+
+    private static double steepest(Recognition loop, Curvature rows) {
+        return rows.largest() / 4 + loop.recurrence().largestRidge();
+    }
+
+    private static double stiffest(Recognition loop, Curvature rows) {
+        return MARGIN * loop.largestStep() * steepest(loop, rows);
+    }
+
+    /** A row's slope may be so much smaller than its next at no cost to the proof. Zero if slopes do not matter. */
+    public static double steadyRatio(Recognition loop, Curvature rows) {
+        if (loop.recurrence().momentum() == 0) {
+            return 0;
+        }
+        double ratio = 1 / Energy.freeRise(loop.recurrence(), stiffest(loop, rows));
+        Unproved.unless(ratio > 0 && ratio < 1, LONG_STEP);
+        return ratio;
+    }
+
+    /** Its forms differ only in their masks, which round nothing. */
+    @Override
+    void describe(LogisticModel model, RowErrors errors) {
+        replies = replies == null ? new ReplyErrors(model, rows, errors) : replies;
+    }
+
+    @Override
+    double gradientAt(Point point) {
+        double[] found = path.gap(point.number(), point.value());
+        double[] before = gap == null ? new double[found.length] : gap;
+        double[] foreseen = gap == null ? before : nextGap;
+        double[] surprise = new double[found.length];
+        Arrays.setAll(surprise, cell -> found[cell] - foreseen[cell]);
+        double reach = path.reach(point.number());
+        double rounding = Norms.PLACE * (reach + 2 * Norms.of(found));
+        double apart = Norms.of(found) + rounding;
+        double step = expected.stepTo(point.error());
+        // A gap's rounding is in this turn's second difference, and in those of the next two.
+        energy = after(point.error(), step, Norms.of(surprise) + 4 * rounding);
+        expected = expected.after(point.error(), step, sources.count());
+        drift = rule.momentum() == 0 ? drift : path.drift(gap == null ? point.number() : lastPoint, point.number());
+        lastPoint = point.number();
+        lastStep = step;
+        gap = found;
+        nextGap = new double[found.length];
+        Arrays.setAll(nextGap, cell -> found[cell] + rule.momentum() * (found[cell] - before[cell]));
+        lengthOfNextGap = Norms.of(nextGap) + 3 * rounding;
+        double error = energy.error();
+        radius = error + apart;
+        double ofReply = ofReply(point, radius, reach);
+        miss = ofReply
+                + rule.largestRidge() * apart
+                + BEND * rows.longestRow() * rows.largest() * error * (error + 2 * drift.apart());
+        return MARGIN * (ofReply + rows.largest() / 4 * error);
+    }
+
+    private double ofReply(Point point, double within, double reach) {
+        return replies.ofGradient(point.value().values(), within, reach, path.misfit());
+    }
+
+    private Energy after(LinearError next, double step, double ofGaps) {
+        double defect = MARGIN * (expected.defect(next, step, sources) + ofGaps);
+        if (energy == null) {
+            return Energy.atStart(defect);
+        }
+        double lengthened = steadyRatio == 0 ? 0 : Math.max(0, step - lastStep) / steadyRatio;
+        double rise = Math.min(step * steepest, step * drift.rises() + lengthened * steepest);
+        double fall = Math.min(lastStep * steepest, step * drift.falls() + Math.max(0, lastStep - step) * steepest);
+        return energy.after(new Energy.Turn(step * steepest, rise, fall, MARGIN * step * miss, defect), rule, stiffest);
+    }
+
+    @Override
+    double lossAt(Point point) {
+        double reach = path.reach(point.number());
+        double apart = point.radius() + Norms.of(path.gap(point.number(), point.value())) + Norms.PLACE * reach;
+        double slope = Norms.of(path.gradient(point.number())) + ofReply(point, apart, reach);
+        return MARGIN
+                * (slope * apart
+                        + rows.largest() * apart * apart / 8
+                        + replies.ofLoss(point.value().values(), apart, reach, mostScore));
+    }
+
+    /** The value is taken for the next point, or for a multiple of the last one, whichever leaves less over. */
+    @Override
+    double radiusOf(LinearError error) {
+        double asNext = after(error, expected.stepTo(error), 0).error() + lengthOfNextGap;
+        LinearError last = expected.point();
+        double share = error.multipleOf(sources.ofGradient(0), 0) / last.multipleOf(sources.ofGradient(0), 0);
+        if (!Double.isFinite(share)) {
+            return asNext;
+        }
+        double rest = error.distance(share, last, sources) + 2 * Norms.PLACE * Math.abs(share) * last.length(sources);
+        return Math.min(asNext, MARGIN * (Math.abs(share) * radius + rest));
+    }
+}

@@ -1,0 +1,87 @@
+package org.larkspur.accuracy.proof;
+
+import java.util.Arrays;
+
+/**
+ * How a vector differs from its exact value, as a sum of multiples of {@link ErrorSources}. Unlike a range it remembers which errors
+ * two vectors share, so that they cancel in a difference. The multiples may differ between the two groups of cells.
+ */
+final class LinearError {
+    static final LinearError NONE = new LinearError(new double[][] {{}});
+
+    private final double[][] multiples;
+    private double length = -1;
+
+    private LinearError(double[][] multiples) {
+        this.multiples = multiples;
+    }
+
+    static LinearError of(int source) {
+        return NONE.times(new double[] {1}, source);
+    }
+
+    int groups() {
+        return multiples.length;
+    }
+
+    double multipleOf(int source, int group) {
+        double[] own = in(group);
+        return source < own.length ? own[source] : 0;
+    }
+
+    private double[] in(int group) {
+        return multiples[Math.min(group, multiples.length - 1)];
+    }
+
+    /** This times a factor for each group, plus a source that is newer than all of its own. */
+    LinearError times(double[] factors, int rounding) {
+        return NONE.plus(factors, this, rounding);
+    }
+
+    LinearError plus(double factor, LinearError other) {
+        return plus(new double[] {factor}, other, -1);
+    }
+
+    /** @param rounding a source to add that is newer than those of both, or -1 */
+    LinearError plus(double[] factors, LinearError other, int rounding) {
+        double[][] sum = new double[Math.max(factors.length, Math.max(groups(), other.groups()))][];
+        for (int group = 0; group < sum.length; group++) {
+            double factor = factors[Math.min(group, factors.length - 1)];
+            double[] theirs = other.in(group);
+            double[] cells = Arrays.copyOf(in(group), Math.max(rounding + 1, Math.max(in(group).length, theirs.length)));
+            for (int source = 0; source < theirs.length; source++) {
+                cells[source] += factor * theirs[source];
+            }
+            if (rounding >= 0) {
+                cells[rounding] += 1;
+            }
+            sum[group] = cells;
+        }
+        return new LinearError(sum);
+    }
+
+    /** A bound on its length, if all its sources point the same way. */
+    double length(ErrorSources sources) {
+        if (length < 0) {
+            length = distance(0, NONE, sources);
+        }
+        return length;
+    }
+
+    /** The same of this less a multiple of the other. */
+    double distance(double factor, LinearError other, ErrorSources sources) {
+        double[] lengths = sources.lengths();
+        double[] ofGroups = new double[Math.max(groups(), other.groups())];
+        for (int group = 0; group < ofGroups.length; group++) {
+            double[] own = in(group);
+            double[] theirs = other.in(group);
+            double sum = 0;
+            for (int source = 0; source < Math.max(own.length, theirs.length); source++) {
+                double taken = source < theirs.length ? factor * theirs[source] : 0;
+                sum += Math.abs((source < own.length ? own[source] : 0) - taken) * lengths[source];
+            }
+            ofGroups[group] = sum;
+        }
+        return ofGroups.length == 1 ? ofGroups[0] : Math.hypot(ofGroups[0], ofGroups[1]);
+    }
+}

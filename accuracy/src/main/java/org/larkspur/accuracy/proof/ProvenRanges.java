@@ -1,0 +1,143 @@
+package org.larkspur.accuracy.proof;
+
+import java.util.ArrayList;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.algebra.fragment.Fragment;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.List;
+import org.larkspur.planner.loops.LogisticAggregate;
+import org.larkspur.planner.loops.LogisticModel;
+import org.larkspur.algebra.Matrix;
+import java.util.Optional;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.language.Rounding;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Gives one run of a script the ranges that a proof of its descent leaves, and notes how wide those of its outputs are. */
+public final class ProvenRanges implements RangeObserver, Rounding {
+    private final LoopErrors turns;
+    private final Optional<RangeObserver> others;
+    private final Function<Fragment, Optional<Asked>> loop;
+    private final SentValues sent = new SentValues();
+    private final RowErrors rows = new RowErrors(sent);
+    private final LoopValues values;
+    private final Set<LogisticModel> covered = new HashSet<>();
+    private final List<Double> errors = new ArrayList<>();
+    private LoopValues.Vector lastPoint;
+    private LinearError lastGradient;
+
+    /** A gradient or a loss, and the number of its point. */
+    public record Asked(LogisticAggregate aggregate, int point) {}
+
+    /**
+     * @param others gives the ranges of the aggregates beside the loop. Without it they are exact
+     * @param loop tells the loop's aggregates from those
+     */
+    public ProvenRanges(LoopErrors turns, Optional<RangeObserver> others, Function<Fragment, Optional<Asked>> loop) {
+        this.turns = turns;
+        this.others = others;
+        this.loop = loop;
+        this.values = new LoopValues(turns, sent);
+    }
+
+    /** Once the script has ended, a bound on each output's relative error. It may be NaN. */
+    public List<Double> errors() {
+        rows.requireStillFixed();
+        return errors;
+    }
+
+    public void requireApartFromLoop(Fragment aggregate) {
+        Unproved.unless(
+                !sent.restsOnLoop(aggregate),
+                "the script scores rows with its coefficients for more than their gradient and loss");
+    }
+
+    @Override
+    public boolean proves() {
+        return true;
+    }
+
+    @Override
+    public void broadcasts(RangedMatrix value, Optional<Matrix> samples) {
+        sent.add(value, values.restsOnLoop(value));
+        if (!values.restsOnLoop(value)) {
+            values.broadcasts(value);
+            others.ifPresent(observer -> observer.broadcasts(value, samples));
+        }
+    }
+
+    @Override
+    public RangedMatrix computes(Supplier<Operation> operation, Supplier<RangedMatrix> byCells) {
+        return values.computes(operation.get(), byCells);
+    }
+
+    @Override
+    public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
+        return loop.apply(aggregate).map(asked -> ofLoop(asked, answer)).orElseGet(() -> {
+            requireApartFromLoop(aggregate);
+            return others.map(observer -> observer.aggregate(aggregate, answer, place))
+                    .orElseGet(() -> RangedMatrix.exact(answer));
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private RangedMatrix ofLoop(Asked asked, Matrix answer) {
+        LogisticAggregate aggregate = asked.aggregate;
+        if (covered.add(aggregate.model())) {
+            rows.requireCovered(aggregate.model());
+            turns.describe(aggregate.model(), rows);
+        }
+        double multiple = aggregate.multiple();
+        double ofMultiple = rows.of(aggregate.scale()).getFirst().radius();
+        Unproved.unless(ofMultiple < Math.abs(multiple) / 2, "it scales its residuals by a value that is only rounding, or changes with the loop");
+        LoopValues.Vector at = values.at(aggregate.score());
+        LoopErrors.Point point = new LoopErrors.Point(asked.point, at.value(), at.error(), at.radius());
+        if (aggregate.isLoss()) {
+            double radius = (Math.abs(multiple) + ofMultiple) * turns.lossAt(point)
+                    + (ofMultiple / Math.abs(multiple) + 4 * Norms.PLACE) * Math.abs(answer.get(0, 0));
+            Unproved.unless(Double.isFinite(radius), "its loss is not finite");
+            return values.note(LoopValues.around(answer, radius), radius);
+        }
+        if (lastPoint == null || lastPoint.value() != at.value()) {
+            lastGradient = LinearError.of(turns.sources.addGradient(turns.gradientAt(point)));
+            lastPoint = at;
+        }
+        Matrix number = Matrix.scalar(multiple);
+        LoopValues.Vector gradient = new LoopValues.Vector(
+                Cellwise.zip(BinaryOp.DIVIDE, answer, number), lastGradient, lastGradient.length(turns.sources));
+        return values.note(values.scaled(BinaryOp.MULTIPLY, gradient, number, ofMultiple, answer));
+    }
+
+    @Override
+    public void writes(Progress.Output output, RangedMatrix value) {
+        double radius = values.radiusOf(value);
+        double size = Norms.of(value.value().values());
+        errors.add(Double.isFinite(size) ? Math.max(radius == 0 ? 0 : radius / size, Norms.PLACE) : Double.NaN);
+    }
+
+    @Override
+    public double disturb(double value, double magnitude) {
+        return value;
+    }
+
+    @Override
+    public boolean isExact() {
+        return true;
+    }
+
+    @Override
+    public Optional<RangeObserver> ranges() {
+        return Optional.of(this);
+    }
+
+    /** Two turns with the same bits share an answer, but not its error, so each gets a copy. */
+    @Override
+    public Matrix aggregate(int line, Fragment aggregate, Matrix answer) {
+        return new Matrix(answer.rows(), answer.cols(), answer.values().clone());
+    }
+}

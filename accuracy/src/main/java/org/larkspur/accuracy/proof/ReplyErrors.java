@@ -1,0 +1,65 @@
+package org.larkspur.accuracy.proof;
+
+import java.util.List;
+import org.larkspur.planner.loops.LogisticModel;
+
+/**
+ * How far the sites' gradient or loss at a point may be from the exact one at the same point: by their own arithmetic, and by rounded
+ * values in the rows' recipes, such as the means that centre the columns. No residual is larger than its row's weight.
+ */
+final class ReplyErrors {
+    /** A site may scale a product in place of each cell. */
+    private static final double OF_A_CELL = 4 * Norms.PLACE;
+
+    private static final double OF_A_SIGMOID = 4 * Norms.PLACE;
+
+    private final Curvature rows;
+    private final double[] absolute;
+    private final double[] relative;
+    private final double ofWeight;
+    private final double ofOffset;
+    private final boolean hasOffset;
+
+    ReplyErrors(LogisticModel model, Curvature rows, RowErrors errors) {
+        this.rows = rows;
+        List<RowErrors.Cell> design = errors.of(model.design());
+        this.absolute = design.stream().mapToDouble(RowErrors.Cell::absolute).toArray();
+        this.relative =
+                design.stream().mapToDouble(cell -> cell.relative() + OF_A_CELL).toArray();
+        this.ofWeight = errors.of(model.weight()).getFirst().relative();
+        this.hasOffset = model.hasOffset();
+        this.ofOffset = hasOffset ? errors.of(model.offset()).getFirst().relative() + Norms.PLACE : 0;
+    }
+
+    /**
+     * @param radius the bound holds for all points so near to this one
+     * @param reach see {@link EvaluatedPath#reach}
+     */
+    double ofGradient(double[] point, double radius, double reach, double misfit) {
+        return Math.sqrt(rows.largest()) * ofScores(point, radius, reach) / 4
+                + Math.sqrt(rows.largest() * rows.weight()) * (misfit + OF_A_SIGMOID + 2 * ofWeight)
+                + Math.sqrt(rows.trace() * rows.weight()) * (Norms.OF_A_SUM + Norms.largest(relative))
+                + rows.weight() * Norms.of(absolute);
+    }
+
+    double ofLoss(double[] point, double radius, double reach, double mostScore) {
+        double scores = hasOffset
+                ? rows.weight() * mostScore
+                : Math.sqrt(rows.largest() * rows.weight()) * (Norms.of(point) + radius);
+        return Math.sqrt(rows.weight()) * ofScores(point, radius, reach)
+                + (Norms.OF_A_SUM + 2 * ofWeight + ofOffset) * (rows.weight() + 2 * scores);
+    }
+
+    /** The weighted length of the vector of all rows' errors. An offset counts only as far as the sigmoid passes it on. */
+    private double ofScores(double[] point, double radius, double reach) {
+        double shift = 0;
+        double[] stretch = new double[point.length];
+        for (int col = 0; col < point.length; col++) {
+            double size = Math.abs(point[col]) + radius;
+            shift += absolute[col] * size;
+            stretch[col] = relative[col] * size;
+        }
+        return Math.sqrt(rows.weight()) * (shift + ofOffset)
+                + Math.sqrt(rows.trace()) * (Norms.of(stretch) + (Norms.OF_A_SUM + ofOffset) * reach);
+    }
+}

@@ -1,0 +1,34 @@
+package org.larkspur.planner.loops;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.UnaryOp;
+import java.util.function.UnaryOperator;
+
+/** The rows of a logistic fit. A row's residual is {@code weight * (sigmoid(design %*% w + offset) - label)}. */
+public record LogisticModel(Cohort cohort, RowExpr design, RowExpr label, RowExpr weight, RowExpr offset) {
+    public boolean hasOffset() {
+        return !offset.equals(Score.ZERO);
+    }
+
+    public LogisticModel over(Cohort rows, UnaryOperator<RowExpr> rewrite) {
+        return new LogisticModel(
+                rows, rewrite.apply(design), rewrite.apply(label), rewrite.apply(weight), rewrite.apply(offset));
+    }
+
+    /** Its gradient as an ordinary aggregate, at made-up coefficients. */
+    public Fragment.Cross someGradient() {
+        RowExpr residual = design.times(Matrix.filled(design.cols(), 1, 0.5))
+                .zip(BinaryOp.ADD, offset)
+                .map(UnaryOp.SIGMOID)
+                .zip(BinaryOp.SUBTRACT, label);
+        return new Fragment.Cross(cohort, design, residual.zip(BinaryOp.MULTIPLY, weight));
+    }
+
+    public LogisticModel unweighted() {
+        return new LogisticModel(cohort, design, label, RowExpr.ONE, offset);
+    }
+}

@@ -1,0 +1,110 @@
+package org.larkspur.planner.loops;
+
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.kernels.dense.Cellwise;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.larkspur.algebra.Lru;
+import java.util.Map;
+import org.larkspur.algebra.Matrix;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Finds a score's coefficients, so that {@code score - 0.1 * (X %*% g)} becomes {@code X %*% (w - 0.1 * g)}. A loop that carries
+ * its score adds a few steps in each turn, and only those are visited.
+ *
+ * @param <T> the coefficients, or something known of them
+ */
+public final class ScoreFold<T> {
+    private static final int REMEMBERED = 64;
+    private static final Matrix MINUS_ONE = Matrix.scalar(-1);
+
+    /** Arithmetic on coefficients. */
+    public interface Vectors<T> {
+        T of(Matrix coefficients);
+
+        /** @param function adds or subtracts */
+        T sum(BinaryOp function, T left, T right);
+
+        /** @param function multiplies or divides */
+        T scaled(BinaryOp function, T vector, Matrix number);
+    }
+
+    private final Vectors<T> vectors;
+    private final Lru<Same, T> known = new Lru<>(REMEMBERED);
+
+    /** Two recipes with the same bits may have come from values with different errors. */
+    private record Same(RowExpr node) {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(Object other) {
+            return other instanceof Same that && node == that.node;
+        }
+
+        @Override
+        public int hashCode() {
+            return node.hashCode();
+        }
+    }
+
+    public ScoreFold(Vectors<T> vectors) {
+        this.vectors = vectors;
+    }
+
+    public static ScoreFold<Matrix> ofValues() {
+        return new ScoreFold<>(new Vectors<>() {
+            @Override
+            public Matrix of(Matrix coefficients) {
+                return coefficients;
+            }
+
+            @Override
+            public Matrix sum(BinaryOp function, Matrix left, Matrix right) {
+                return Cellwise.zip(function, left, right);
+            }
+
+            @Override
+            public Matrix scaled(BinaryOp function, Matrix vector, Matrix number) {
+                return Cellwise.zip(function, vector, number);
+            }
+        });
+    }
+
+    public T of(Score score) {
+        Map<RowExpr, T> found = new IdentityHashMap<>();
+        Predicate<RowExpr> needsNoVisit = node -> {
+            known.find(new Same(node)).or(() -> ofProduct(node)).ifPresent(value -> found.put(node, value));
+            return found.containsKey(node) || !node.variesByRow();
+        };
+        for (RowExpr node : RowExpr.inputsFirst(List.of(score.products()), needsNoVisit)) {
+            found.put(node, known.keep(new Same(node), ofStep(node, found)));
+        }
+        return signed(found.get(score.products()), score.negated());
+    }
+
+    private Optional<T> ofProduct(RowExpr node) {
+        return node.op() instanceof RowOp.Product(Matrix coefficients)
+                ? Optional.of(signed(vectors.of(coefficients), Score.isNegation(node.input(0))))
+                : Optional.empty();
+    }
+
+    private T ofStep(RowExpr node, Map<RowExpr, T> inputs) {
+        if (!(node.op() instanceof RowOp.Binary(BinaryOp function))) {
+            return signed(inputs.get(node.input(0)), Score.isNegation(node));
+        } else if (function.adds()) {
+            return vectors.sum(function, inputs.get(node.input(0)), inputs.get(node.input(1)));
+        }
+        int vector = node.input(0).variesByRow() ? 0 : 1;
+        return vectors.scaled(
+                function,
+                inputs.get(node.input(vector)),
+                ((RowOp.Constant) node.input(1 - vector).op()).row());
+    }
+
+    private T signed(T vector, boolean negated) {
+        return negated ? vectors.scaled(BinaryOp.MULTIPLY, vector, MINUS_ONE) : vector;
+    }
+}
