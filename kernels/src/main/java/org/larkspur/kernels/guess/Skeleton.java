@@ -1,0 +1,53 @@
+package org.larkspur.kernels.guess;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.larkspur.algebra.Matrix;
+
+/**
+ * A path in few directions: point t is {@code basis} times column t of {@code mixing}.
+ *
+ * @param basis d x r, with orthonormal columns
+ * @param mixing r x T
+ */
+public record Skeleton(Matrix basis, Matrix mixing) {
+    /**
+     * Adds the direction of the point that is missed most, until none is missed by more than {@code tolerance} times the
+     * path's largest norm. A point of zeros stays exactly zero, and a path of zeros has rank 0.
+     *
+     * @param path T x d, finite
+     */
+    public static Skeleton of(Matrix path, double tolerance) {
+        if (!Vectors.isFinite(path)) {
+            throw new IllegalArgumentException("the path is not finite");
+        }
+        // In units of a power of two near the largest cell, so that no square overflows or vanishes.
+        double largest = Arrays.stream(path.values()).map(Math::abs).max().orElse(0);
+        double unit = Math.scalb(1.0, Math.getExponent(largest));
+        List<double[]> missed = Vectors.rows(path);
+        for (double[] point : missed) {
+            Vectors.scale(point, 1 / unit);
+        }
+        double allowed = tolerance * Vectors.largestNorm(missed);
+        List<double[]> directions = new ArrayList<>();
+        List<double[]> mixing = new ArrayList<>();
+        while (directions.size() < Math.min(path.rows(), path.cols())) {
+            double[] direction = missed.get(Vectors.longest(missed)).clone();
+            directions.forEach(earlier -> Vectors.remove(direction, earlier));
+            double length = Vectors.norm(direction);
+            if (length <= allowed) {
+                break;
+            }
+            Vectors.scale(direction, 1 / length);
+            // Twice, or the rounding of the first dot product stays behind as a miss along this direction.
+            double[] parts = new double[missed.size()];
+            Arrays.setAll(
+                    parts,
+                    t -> unit * (Vectors.remove(missed.get(t), direction) + Vectors.remove(missed.get(t), direction)));
+            directions.add(direction);
+            mixing.add(parts);
+        }
+        return new Skeleton(Vectors.stack(directions, path.cols()).transpose(), Vectors.stack(mixing, path.rows()));
+    }
+}
