@@ -1,12 +1,12 @@
 package org.larkspur.accuracy;
 
-import org.larkspur.accuracy.ranges.AggregateHistory;
-import org.larkspur.language.Demand;
-import java.util.function.Function;
-import org.larkspur.accuracy.ranges.MeasuredRanges;
 import java.util.Optional;
-import org.larkspur.planner.PlannedRun;
+import java.util.function.Function;
+import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.PlannedRun;
 
 /** The aggregates beside a proven loop, such as its columns' means, each with a range that a pair of perturbed runs has measured. */
 public final class MeasuredAggregates {

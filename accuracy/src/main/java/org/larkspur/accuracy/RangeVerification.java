@@ -134,7 +134,8 @@ final class RangeVerification {
         List<WantedCheck> wanted = hopeful.wanted();
         Map<Lineage, Reply> replies = ask(wanted);
         return !hopeful.leftAHazardUnchecked()
-                && wanted.stream().allMatch(one -> findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
+                && wanted.stream()
+                        .allMatch(one -> findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
     }
 
     /** Whether the last review has trusted a recipe that may have a kink, and that the sites have not checked. */

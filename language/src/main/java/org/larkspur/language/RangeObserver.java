@@ -1,9 +1,8 @@
 package org.larkspur.language;
 
 import java.util.List;
-import java.util.function.Supplier;
-
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.ranges.RangedMatrix;

@@ -1,13 +1,13 @@
 package org.larkspur.planner;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.Estimate;
-import java.util.List;
 import org.larkspur.planner.loops.LogisticAggregate;
 import org.larkspur.planner.loops.LogisticReader;
 import org.larkspur.planner.loops.LoopPolicy;
-import java.util.Objects;
-import java.util.Optional;
 import org.larkspur.planner.physical.PlanNode;
 
 /**
@@ -23,7 +23,8 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
     static Optional<DescentChoice> in(Plan plan, CostModel costs) {
         Optional<LoopPolicy> forced = plan.forcing().loops();
         boolean insisted = forced.equals(Optional.of(LoopPolicy.PREDICT));
-        for (PlanNode.Loop loop : insisted || plan.forcing().leavesThePlanOpen() ? plan.loops() : List.<PlanNode.Loop>of()) {
+        for (PlanNode.Loop loop :
+                insisted || plan.forcing().leavesThePlanOpen() ? plan.loops() : List.<PlanNode.Loop>of()) {
             LogisticReader reader = new LogisticReader();
             for (PlanNode.Result result : loop.inputs()) {
                 long turns = plan.at(result.aggregate().origin()).times();

@@ -1,7 +1,5 @@
 package org.larkspur.planner;
 
-import org.larkspur.planner.loops.LoopPolicy;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +12,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Speculation;
 import org.larkspur.planner.kept.MaterializationPolicy;
+import org.larkspur.planner.loops.LoopPolicy;
 import org.larkspur.planner.physical.GramPlace;
 import org.larkspur.planner.rewrite.Stage;
 
@@ -24,16 +23,21 @@ import org.larkspur.planner.rewrite.Stage;
  * @param stages those whose rewrites the plan may use
  */
 public record Forcing(
-        Optional<GramPlace> gram, Optional<MaterializationPolicy> rows, Optional<LoopPolicy> loops, boolean naive, Set<Stage> stages) {
-    public static final Forcing NONE = new Forcing(Optional.empty(), Optional.empty(), Optional.empty(), false, Set.of(Stage.values()));
+        Optional<GramPlace> gram,
+        Optional<MaterializationPolicy> rows,
+        Optional<LoopPolicy> loops,
+        boolean naive,
+        Set<Stage> stages) {
+    public static final Forcing NONE =
+            new Forcing(Optional.empty(), Optional.empty(), Optional.empty(), false, Set.of(Stage.values()));
 
     static final String GRAM = "gram";
     static final String ROWS = "rows";
     static final String LOOPS = "loops";
 
     /** Pushes each aggregate down as it was written, in a round trip of its own, and keeps every named vector. */
-    private static final Forcing NAIVE =
-            new Forcing(Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP_ALL), Optional.empty(), true, Set.of());
+    private static final Forcing NAIVE = new Forcing(
+            Optional.of(GramPlace.SCAN), Optional.of(MaterializationPolicy.KEEP_ALL), Optional.empty(), true, Set.of());
 
     public static Forcing parse(Map<String, String> alternatives) {
         Optional<GramPlace> gram = Optional.empty();

@@ -1,30 +1,30 @@
 package org.larkspur.planner;
 
-import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.bounds.Bound;
-import org.larkspur.planner.physical.CallSite;
-import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.fragment.Fragment;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.larkspur.planner.loops.LogisticAggregate;
-import org.larkspur.planner.loops.LogisticModel;
 import java.util.Map;
-import org.larkspur.algebra.Matrix;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.algebra.fragment.PathTerms;
-import org.larkspur.planner.rewrite.RewriteRules;
-import org.larkspur.language.Rounding;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.linear.TableProduct;
+import org.larkspur.planner.loops.LogisticAggregate;
+import org.larkspur.planner.loops.LogisticModel;
+import org.larkspur.planner.physical.CallSite;
+import org.larkspur.planner.rewrite.RewriteRules;
 import org.larkspur.planner.rewrite.RowTraits;
-import java.util.Set;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.planner.rewrite.Stage;
-import java.util.stream.Stream;
-import org.larkspur.planner.linear.TableProduct;
 
 /** All that a proven loop asks the sites about one model. */
 public final class ModelQuestions {
@@ -69,15 +69,16 @@ public final class ModelQuestions {
             return false;
         }
         if (!covered.add(kindOf(aggregate))) {
- return true;
-}
+            return true;
+        }
         hasLoss |= aggregate.isLoss();
         binaryLabel |= aggregate.binaryLabel();
         mostScore = Math.min(mostScore, aggregate.mostScore());
         // Zero times an overflow is NaN, so rows that only a weight leaves out must keep to the limit too.
         if (Double.isFinite(aggregate.mostScore())
                 && !written.cohort().equals(model.cohort())
-                && (written.hasOffset() || !rewrite(written.unweighted()).cohort().equals(model.cohort()))) {
+                && (written.hasOffset()
+                        || !rewrite(written.unweighted()).cohort().equals(model.cohort()))) {
             limited = written;
         }
         return groups.together(RowExpr.datasetsOf(Stream.concat(

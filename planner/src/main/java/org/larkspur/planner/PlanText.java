@@ -1,24 +1,23 @@
 package org.larkspur.planner;
 
-import org.larkspur.planner.loops.LoopPolicy;
-import java.util.Optional;
-import org.larkspur.planner.physical.PlanNode;
-import java.util.stream.Stream;
-
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Estimate;
+import org.larkspur.planner.loops.LoopPolicy;
+import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.SiteGroups;
 
 /** A plan laid out for a terminal. */
@@ -31,7 +30,13 @@ final class PlanText {
 
     private PlanText() {}
 
-    static String of(Plan plan, Estimate estimate, List<Explanation.Choice> choices, List<Explanation.Operator> operators, List<String> remarks, boolean endedEarly) {
+    static String of(
+            Plan plan,
+            Estimate estimate,
+            List<Explanation.Choice> choices,
+            List<Explanation.Operator> operators,
+            List<String> remarks,
+            boolean endedEarly) {
         StringBuilder text = new StringBuilder(listing(operators));
         text.append('\n')
                 .append(PRICES.formatted("", "round trips", "from sites", "to sites", "passes", "memory", "seconds"));
@@ -45,9 +50,8 @@ final class PlanText {
             text.append(
                     "Each flag that meets a flag or a filter of the other side's adds about two columns to that.\n");
         }
-        for (Explanation.Choice choice : choices.stream()
-                .filter(any -> any.alternatives().size() > 1)
-                .toList()) {
+        for (Explanation.Choice choice :
+                choices.stream().filter(any -> any.alternatives().size() > 1).toList()) {
             text.append("%nchoice '%s', line %d: %s%n".formatted(choice.name(), choice.line(), choice.subject()));
             choice.alternatives()
                     .forEach(alternative -> text.append(price(
@@ -77,13 +81,16 @@ final class PlanText {
             String stepped = "The loop in line " + loop.line() + " is stepped, since ";
             if (descent.filter(found -> found.line() == loop.line()).isEmpty()) {
                 boolean isLong = loop.subtree()
-                        .filter(node -> node instanceof PlanNode.Combine && plan.usages().containsKey(node))
+                        .filter(node -> node instanceof PlanNode.Combine
+                                && plan.usages().containsKey(node))
                         .anyMatch(node -> plan.usages().get(node).times() >= DescentChoice.FEWEST_TURNS);
                 return Stream.of(stepped + "only a script's one logistic descent can run ahead.")
                         .filter(_ -> isLong && plan.forcing().leavesThePlanOpen());
             }
             return unproved.map(reason -> Stream.of(stepped + reason + "."))
-                    .orElseGet(() -> Stream.of("The loop in line " + loop.line() + " runs ahead. If its error cannot be proven to be within the tolerance, it is stepped as listed above.")
+                    .orElseGet(() -> Stream.of(
+                                    "The loop in line " + loop.line()
+                                            + " runs ahead. If its error cannot be proven to be within the tolerance, it is stepped as listed above.")
                             .filter(_ -> descent.get().policy() == LoopPolicy.PREDICT));
         });
     }

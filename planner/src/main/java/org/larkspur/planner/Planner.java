@@ -1,33 +1,32 @@
 package org.larkspur.planner;
 
-import org.larkspur.planner.physical.CallSite;
-import org.larkspur.planner.cost.CostModel;
-import org.larkspur.language.Demand;
-import org.larkspur.planner.cost.Estimate;
-import org.larkspur.planner.loops.LogisticModel;
-import org.larkspur.language.Speculation;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
+import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
+import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.DryRun;
+import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.Forecast;
 import org.larkspur.planner.kept.Materialization;
+import org.larkspur.planner.loops.LogisticModel;
+import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.rewrite.SiteGroups;
 
@@ -102,7 +101,8 @@ public final class Planner {
         Optional<String> unproved = found.flatMap(_ -> objection.get());
         Optional<DescentChoice> descent = found.filter(_ -> unproved.isEmpty());
         Estimate estimate = descent.map(DescentChoice::estimate).orElse(plan.estimate());
-        List<Explanation.Choice> choices = Stream.concat(plan.choices().stream(), descent.map(DescentChoice::choice).stream())
+        List<Explanation.Choice> choices = Stream.concat(
+                        plan.choices().stream(), descent.map(DescentChoice::choice).stream())
                 .toList();
         List<String> remarks = Stream.concat(PlanText.onLoops(plan, found, unproved), warnings.stream())
                 .toList();
@@ -137,7 +137,10 @@ public final class Planner {
 
     /** Runs of one plan that are given the same replies ask the same questions. Starting one costs next to nothing. */
     public PlannedRun start(Plan plan, Rounding rounding) {
-        return start(plan, rounding, script.start(args, catalog, rounding, plan.forcing().speculation()));
+        return start(
+                plan,
+                rounding,
+                script.start(args, catalog, rounding, plan.forcing().speculation()));
     }
 
     /** A run that asks only what it will use, for a caller that answers some of that itself. */

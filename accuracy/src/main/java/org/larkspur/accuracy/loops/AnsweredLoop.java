@@ -1,36 +1,48 @@
 package org.larkspur.accuracy.loops;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.larkspur.accuracy.ReplySource;
+import org.larkspur.accuracy.proof.ProvenRanges;
+import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
-import org.larkspur.algebra.fragment.Fragment;
-import java.util.HashMap;
-import java.util.List;
+import org.larkspur.language.Operands;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.Plan;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Planner;
 import org.larkspur.planner.loops.LogisticAggregate;
 import org.larkspur.planner.loops.LogisticReader;
-import java.util.Map;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.language.Operands;
-import java.util.Optional;
-import java.util.function.Predicate;
-import org.larkspur.language.Progress;
-import org.larkspur.accuracy.proof.ProvenRanges;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.loops.ScoreFold;
-import org.larkspur.accuracy.proof.Unproved;
 
 /** A run of a script whose logistic gradients and losses are answered here. It demands only its other aggregates. */
 final class AnsweredLoop implements Execution {
+    static final int MOST_OTHER_ROUNDS = 64;
+    static final String MANY_TRIPS = "the script makes many other round trips";
+
     private final LoopReplies replies;
     private final LogisticReader reader = new LogisticReader();
     private final ScoreFold<Matrix> coefficients = ScoreFold.ofValues();
     private final Map<Matrix, Integer> numbers = new HashMap<>();
     private final AskedPoints points = new AskedPoints();
-    private BiConsumer<Demand, Optional<LogisticAggregate>> listener = (_, _) -> {};
+    private BiConsumer<Demand, LogisticAggregate> listener = (_, _) -> {};
+    private Predicate<Demand> isMadeUp = _ -> false;
+    private final SplittableRandom random = new SplittableRandom(0);
+    private int madeUp;
     private int lastPoint = Integer.MAX_VALUE;
     private Execution execution;
 
@@ -43,9 +55,15 @@ final class AnsweredLoop implements Execution {
         return this;
     }
 
-    /** The listener hears of every demand before it is answered or passed on. */
-    AnsweredLoop telling(BiConsumer<Demand, Optional<LogisticAggregate>> newListener) {
+    /** The listener hears of each gradient and loss before it is answered. */
+    AnsweredLoop telling(BiConsumer<Demand, LogisticAggregate> newListener) {
         listener = newListener;
+        return this;
+    }
+
+    /** Those of the other aggregates get made-up values. */
+    AnsweredLoop makingUp(Predicate<Demand> aggregates) {
+        isMadeUp = aggregates;
         return this;
     }
 
@@ -77,8 +95,13 @@ final class AnsweredLoop implements Execution {
             List<Demand> others = new ArrayList<>();
             for (Demand demand : demands) {
                 Optional<ProvenRanges.Asked> asked = find(demand.fragment());
-                listener.accept(demand, asked.map(ProvenRanges.Asked::aggregate));
-                asked.ifPresentOrElse(found -> answer(demand, found), () -> others.add(demand));
+                if (asked.isPresent()) {
+                    answer(demand, asked.get());
+                } else if (isMadeUp.test(demand)) {
+                    makeUp(demand);
+                } else {
+                    others.add(demand);
+                }
             }
             if (!others.isEmpty()) {
                 return new Progress.Waiting(others);
@@ -88,6 +111,7 @@ final class AnsweredLoop implements Execution {
     }
 
     private void answer(Demand demand, ProvenRanges.Asked asked) {
+        listener.accept(demand, asked.aggregate());
         int point = asked.point();
         double[] cells = asked.aggregate().isLoss()
                 ? new double[] {replies.loss(point, points.get(point))}
@@ -99,6 +123,30 @@ final class AnsweredLoop implements Execution {
                 Matrix.scalar(asked.aggregate().multiple())));
     }
 
+    private void makeUp(Demand demand) {
+        Fragment shape = demand.fragment();
+        madeUp++;
+        demand.supply(
+                Cellwise.tabulate(shape.resultRows(), shape.resultCols(), (_, _) -> random.nextInt(1 << 19, 1 << 20)));
+    }
+
+    /** How many aggregates have got made-up values. */
+    int madeUp() {
+        return madeUp;
+    }
+
+    /** Runs to the end, with the other aggregates answered by the plan. */
+    Progress.Finished finish(Planner planner, Plan plan, ReplySource source) {
+        PlannedRun planned = planner.start(plan, Rounding.NONE, this);
+        for (int rounds = 0; !planned.questions().isEmpty(); rounds++) {
+            Unproved.unless(rounds < MOST_OTHER_ROUNDS, MANY_TRIPS);
+            Unproved.unless(
+                    planned.answer(LoopSites.ask(source, planned.questions())).isEmpty(),
+                    "a premise of the plan has failed");
+        }
+        return planned.result();
+    }
+
     /** Runs to the end with no round trip. */
     Progress.Finished finish(Predicate<Demand> settles) {
         while (true) {
@@ -107,7 +155,9 @@ final class AnsweredLoop implements Execution {
                     return finished;
                 }
                 case Progress.Waiting(List<Demand> demands) ->
-                    Unproved.unless(demands.stream().allMatch(settles), "its values decide what else the script asks of the sites");
+                    Unproved.unless(
+                            demands.stream().allMatch(settles),
+                            "its values decide what else the script asks of the sites");
             }
         }
     }

@@ -1,16 +1,16 @@
 package org.larkspur.accuracy.loops;
 
 import java.util.ArrayList;
-import org.larkspur.kernels.dense.Cellwise;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.accuracy.proof.Norms;
-import org.larkspur.algebra.fragment.PathPoints;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.accuracy.proof.Norms;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.kernels.dense.Cellwise;
 
 /** The distinct coefficients at which one run has asked for a gradient or a loss. */
 final class AskedPoints {
@@ -54,6 +54,8 @@ final class AskedPoints {
     Matrix rows(List<Integer> numbers) {
         Unproved.unless(!turns.isEmpty(), "it has too few turns");
         return Cellwise.tabulate(
-                numbers.size(), values.getFirst().rows(), (row, col) -> get(numbers.get(row)).values()[col]);
+                numbers.size(),
+                values.getFirst().rows(),
+                (row, col) -> get(numbers.get(row)).values()[col]);
     }
 }

@@ -1,13 +1,12 @@
 package org.larkspur.accuracy.loops;
 
 import java.util.ArrayList;
-import org.larkspur.accuracy.Drift;
-import org.larkspur.accuracy.proof.EvaluatedPath;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.accuracy.proof.Norms;
 import java.util.SplittableRandom;
+import org.larkspur.accuracy.proof.EvaluatedPath;
+import org.larkspur.accuracy.proof.Norms;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.algebra.Matrix;
 
 /**
  * Replies from a guess at the gradient. They show where a loop will go, and as an {@link EvaluatedPath} without gaps, how narrow its
@@ -92,7 +91,7 @@ final class GuessedReplies implements LoopReplies, EvaluatedPath {
     }
 
     @Override
-    public Drift drift(int from, int to) {
-        return Drift.NONE;
+    public SlopeChange drift(int from, int to) {
+        return SlopeChange.NONE;
     }
 }

@@ -1,24 +1,25 @@
 package org.larkspur.accuracy.loops;
 
 import java.util.Arrays;
-import org.larkspur.accuracy.Asker;
-import org.larkspur.kernels.dense.Cellwise;
-import org.larkspur.accuracy.Combined;
-import org.larkspur.accuracy.proof.Curvature;
-import org.larkspur.algebra.LarkspurException;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.planner.ModelQuestions;
-import org.larkspur.algebra.fragment.MomentTable;
 import java.util.Optional;
-import org.larkspur.algebra.fragment.PathPoints;
-import org.larkspur.planner.Question;
-import org.larkspur.planner.Reply;
+import java.util.stream.Stream;
+import org.larkspur.accuracy.Asker;
+import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
-import java.util.stream.Stream;
-import org.larkspur.planner.linear.TableProduct;
+import org.larkspur.accuracy.proof.Curvature;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.guess.RowMoments;
+import org.larkspur.planner.ModelQuestions;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+import org.larkspur.planner.linear.TableProduct;
 
 /** A proven loop's round trips. Any refusal leaves it {@link Unproved}, so that the stepped script meets that in its own place. */
 final class LoopSites {
@@ -44,15 +45,21 @@ final class LoopSites {
                 .toList();
         List<Question> premises = questions.premises();
         List<Question> bounds = List.of(
-                questions.curvature(true), questions.curvature(false), questions.forScript(new PathPoints(start), 0, 0));
-        List<Reply> replies =
-                ask(Stream.of(bounds, premises, tables).flatMap(List::stream).toList());
+                questions.curvature(true),
+                questions.curvature(false),
+                questions.forScript(new PathPoints(start), 0, 0));
+        List<Reply> replies = ask(
+                source,
+                Stream.of(bounds, premises, tables).flatMap(List::stream).toList());
         for (Reply count : replies.subList(bounds.size(), bounds.size() + premises.size())) {
             Unproved.unless(questions.confirms(cellsOf(count)), "rows outside its mask are not finite");
         }
         double[] weighted = cellsOf(replies.get(0)).values();
         Curvature curvature = new Curvature(
-                weighted[0], weighted[1], weighted[2], Math.sqrt(cellsOf(replies.get(1)).get(0, 1)));
+                weighted[0],
+                weighted[1],
+                weighted[2],
+                Math.sqrt(cellsOf(replies.get(1)).get(0, 1)));
         List<MomentTable> moments = replies.stream()
                 .flatMap(reply -> reply instanceof Reply.Table table ? Stream.of(table.moments()) : Stream.empty())
                 .toList();
@@ -85,7 +92,7 @@ final class LoopSites {
     }
 
     private Matrix valueOf(Question question) {
-        return cellsOf(ask(List.of(question)).getFirst());
+        return cellsOf(ask(source, List.of(question)).getFirst());
     }
 
     private static Matrix cellsOf(Reply reply) {
@@ -93,10 +100,11 @@ final class LoopSites {
             Unproved.unless(Arrays.stream(cells.values()).allMatch(Double::isFinite), "its sums are not finite");
             return cells;
         }
-        throw new Unproved(REFUSED + (reply instanceof Reply.Refused(LarkspurException why) ? " (" + why.getMessage() + ")" : ""));
+        throw new Unproved(
+                REFUSED + (reply instanceof Reply.Refused(LarkspurException why) ? " (" + why.getMessage() + ")" : ""));
     }
 
-    private List<Reply> ask(List<Question> some) {
+    static List<Reply> ask(ReplySource source, List<Question> some) {
         List<Round.Request> requests = some.stream()
                 .map(question -> new Round.Request(question, Asker.OWN))
                 .toList();

@@ -1,31 +1,33 @@
 package org.larkspur.accuracy.loops;
 
-import org.larkspur.accuracy.AccuracyVerdict;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.larkspur.accuracy.AccuracyVerdict;
+import org.larkspur.accuracy.MeasuredAggregates;
+import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.proof.Curvature;
 import org.larkspur.accuracy.proof.DescentBound;
-import org.larkspur.algebra.ErrorCode;
 import org.larkspur.accuracy.proof.EvaluatedPath;
-import org.larkspur.algebra.LarkspurException;
-import java.util.List;
-import org.larkspur.planner.loops.LoopPolicy;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.accuracy.MeasuredAggregates;
-import org.larkspur.accuracy.ranges.MeasuredRanges;
-import org.larkspur.language.value.MemoryAccount;
-import org.larkspur.planner.ModelQuestions;
 import org.larkspur.accuracy.proof.Norms;
-import java.util.Optional;
-import org.larkspur.algebra.fragment.PathPoints;
-import org.larkspur.planner.Plan;
-import org.larkspur.planner.Planner;
-import org.larkspur.language.Progress;
 import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Recognition;
-import org.larkspur.accuracy.ReplySource;
-import org.larkspur.language.Rounding;
-import java.util.function.UnaryOperator;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.kernels.guess.PathGuesser;
+import org.larkspur.kernels.guess.Skeleton;
+import org.larkspur.language.Progress;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.value.MemoryAccount;
+import org.larkspur.planner.ModelQuestions;
+import org.larkspur.planner.Plan;
+import org.larkspur.planner.Planner;
+import org.larkspur.planner.loops.LoopPolicy;
 
 /**
  * One try at a script with a logistic descent. The script's result rests only on replies that the sites computed, for every turn
@@ -43,6 +45,8 @@ public final class ProvenLoop {
     private static final int COPIES_OF_A_PATH = 16;
 
     private final Planner planner;
+    private final Plan plan;
+    private final ReplySource source;
     private final TracedLoop traced;
     private final MeasuredAggregates others;
     private final LoopSites sites;
@@ -60,8 +64,17 @@ public final class ProvenLoop {
         record GivenUp(String reason) implements Outcome {}
     }
 
-    /** A run under the proof. */
-    private record Replay(Progress.Finished result, List<Double> errors, MeasuredRanges ranges, int turns) {
+    /**
+     * A run under the proof.
+     *
+     * @param toPrint its replies, if its printed lines may have made-up values, which no output rests on
+     */
+    private record Replay(
+            Progress.Finished result,
+            List<Double> errors,
+            MeasuredRanges ranges,
+            int turns,
+            Optional<LoopReplies> toPrint) {
         double widest() {
             return errors.stream().reduce(0.0, Math::max);
         }
@@ -69,6 +82,8 @@ public final class ProvenLoop {
 
     private ProvenLoop(Planner planner, Plan plan, ReplySource source, double tolerance) throws InterruptedException {
         this.planner = planner;
+        this.plan = plan;
+        this.source = source;
         this.tolerance = tolerance;
         this.traced = TracedLoop.of(planner, plan, source);
         this.others = MeasuredAggregates.of(
@@ -77,7 +92,12 @@ public final class ProvenLoop {
         this.sites = new LoopSites(traced.questions(), source);
         long width = traced.start().rows();
         MemoryAccount.current()
-                .hold(ProvenLoop.class, width * (4 * width + (long) COPIES_OF_A_PATH * traced.recognition().turns()));
+                .hold(
+                        ProvenLoop.class,
+                        width
+                                * (4 * width
+                                        + (long) COPIES_OF_A_PATH
+                                                * traced.recognition().turns()));
         this.survey = sites.survey(traced.start());
     }
 
@@ -171,7 +191,10 @@ public final class ProvenLoop {
     private SitePath evaluate(AskedPoints asked, double room) {
         Recognition loop = traced.recognition();
         List<Integer> order = asked.turnsFirst();
-        double ofTurn = SHARE_OF_ROOM * room * (1 - loop.recurrence().momentum()) / asked.turns().size();
+        double ofTurn = SHARE_OF_ROOM
+                * room
+                * (1 - loop.recurrence().momentum())
+                / asked.turns().size();
         Skeleton skeleton = Skeleton.of(asked.rows(order), Math.max(TIGHTEST_SKELETON, ofTurn / 2));
         Curvature rows = survey.curvature();
         double length = Norms.of(asked.get(asked.turns().getLast()).values());
@@ -191,11 +214,13 @@ public final class ProvenLoop {
     }
 
     private GuessedReplies guessing(UnaryOperator<double[]> gradient) {
-        return new GuessedReplies((_, point) -> gradient.apply(point), survey.moments().weight() * Math.log(2));
+        return new GuessedReplies(
+                (_, point) -> gradient.apply(point), survey.moments().weight() * Math.log(2));
     }
 
     private AskedPoints rehearse(LoopReplies replies) {
-        AnsweredLoop run = new AnsweredLoop(replies).running(planner.startUnplanned(Rounding.NONE));
+        AnsweredLoop run =
+                new AnsweredLoop(replies).makingUp(traced::restsOnLoop).running(planner.startUnplanned(Rounding.NONE));
         run.finish(others::settle);
         return run.points();
     }
@@ -203,7 +228,13 @@ public final class ProvenLoop {
     private AccuracyVerdict.Vouched verdictOf(Replay replay) throws InterruptedException {
         Unproved.unless(replay.widest() <= tolerance, "its proof is too wide for an output or a branch");
         Unproved.unless(others.areConfirmed(replay.ranges), OTHERS_IN_DOUBT);
-        return new AccuracyVerdict.Vouched(replay.result, replay.errors);
+        List<String> printed = replay.toPrint
+                .map(replies -> new AnsweredLoop(replies)
+                        .running(planner.startUnplanned(Rounding.NONE))
+                        .finish(planner, plan, source))
+                .orElse(replay.result)
+                .printed();
+        return new AccuracyVerdict.Vouched(new Progress.Finished(replay.result.outputs(), printed), replay.errors);
     }
 
     /** A branch that the ranges leave open makes every error infinite. */
@@ -213,14 +244,16 @@ public final class ProvenLoop {
         MeasuredRanges measured = others.ranges();
         AnsweredLoop run = new AnsweredLoop(path);
         ProvenRanges ranges = new ProvenRanges(bound, Optional.of(measured), run::find);
-        Progress.Finished result = run.telling((_, asked) -> Unproved.unless(
-                        asked.map(questions::covers).orElse(true), "its values decide what it asks of the sites"))
+        Progress.Finished result = run.telling((_, asked) ->
+                        Unproved.unless(questions.covers(asked), "its values decide what it asks of the sites"))
+                .makingUp(demand -> ranges.restsOnLoop(demand.fragment()))
                 .running(planner.startUnplanned(ranges))
                 .finish(others::settle);
         return new Replay(
                 result,
                 run.forks().isEmpty() ? ranges.errors() : List.of(Double.POSITIVE_INFINITY),
                 measured,
-                bound.turns());
+                bound.turns(),
+                run.madeUp() > 0 ? Optional.of(path) : Optional.empty());
     }
 }

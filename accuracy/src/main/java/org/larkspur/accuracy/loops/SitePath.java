@@ -1,15 +1,14 @@
 package org.larkspur.accuracy.loops;
 
 import java.util.Arrays;
-import org.larkspur.kernels.dense.CompensatedSum;
-import org.larkspur.accuracy.Drift;
-import org.larkspur.accuracy.proof.EvaluatedPath;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
+import java.util.stream.IntStream;
+import org.larkspur.accuracy.proof.EvaluatedPath;
 import org.larkspur.accuracy.proof.Norms;
-import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.kernels.dense.CompensatedSum;
 
 /** What the sites found at every point of a path, in one pass. */
 final class SitePath implements LoopReplies, EvaluatedPath {
@@ -98,11 +97,11 @@ final class SitePath implements LoopReplies, EvaluatedPath {
     }
 
     @Override
-    public Drift drift(int from, int to) {
+    public SlopeChange drift(int from, int to) {
         if (from == to) {
-            return Drift.NONE;
+            return SlopeChange.NONE;
         }
         Unproved.unless(row(to) == row(from) + 1, STRAYED);
-        return new Drift(cells.get(row(to), width + 1), cells.get(row(to), width + 2), 0);
+        return new SlopeChange(cells.get(row(to), width + 1), cells.get(row(to), width + 2), 0);
     }
 }

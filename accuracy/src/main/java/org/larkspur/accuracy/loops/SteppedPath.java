@@ -1,11 +1,10 @@
 package org.larkspur.accuracy.loops;
 
 import java.util.ArrayList;
-import org.larkspur.accuracy.Drift;
-import org.larkspur.accuracy.proof.EvaluatedPath;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
+import org.larkspur.accuracy.proof.EvaluatedPath;
 import org.larkspur.accuracy.proof.Norms;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.PathPoints;
 
 /** Asks the sites for each point when the script comes to it, so the path has no gaps. */
@@ -63,8 +62,8 @@ final class SteppedPath implements LoopReplies, EvaluatedPath {
     }
 
     @Override
-    public Drift drift(int from, int to) {
-        Drift found = slopes.drift(from, to);
-        return new Drift(found.rises(), found.falls(), Norms.of(slopes.gap(to, points.get(to))));
+    public SlopeChange drift(int from, int to) {
+        SlopeChange found = slopes.drift(from, to);
+        return new SlopeChange(found.rises(), found.falls(), Norms.of(slopes.gap(to, points.get(to))));
     }
 }

@@ -27,7 +27,7 @@ public final class DescentBound extends LoopErrors {
     private ReplyErrors replies;
     private Recurrence.Expectation expected;
     private Energy energy;
-    private EvaluatedPath.Drift drift = EvaluatedPath.Drift.NONE;
+    private EvaluatedPath.SlopeChange drift = EvaluatedPath.SlopeChange.NONE;
     private int lastPoint;
     private double lastStep;
     private double[] gap;

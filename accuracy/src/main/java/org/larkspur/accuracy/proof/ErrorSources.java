@@ -38,8 +38,8 @@ final class ErrorSources {
     }
 
     int count() {
- return count;
-}
+        return count;
+    }
 
     int turns() {
         return gradients.size();

@@ -16,7 +16,7 @@ public interface EvaluatedPath {
     double misfit();
 
     /** Between the points of two turns in a row. */
-    Drift drift(int from, int to);
+    SlopeChange drift(int from, int to);
 
     /**
      * Bounds on how much the rows' slopes changed, each weighted by its row's weight and squared length.
@@ -24,7 +24,7 @@ public interface EvaluatedPath {
      * @param rises counts only what is beyond {@link DescentBound#steadyRatio}
      * @param apart how far from the evaluated point the slopes were taken
      */
-    record Drift(double rises, double falls, double apart) {
-        public static final Drift NONE = new Drift(0, 0, 0);
+    record SlopeChange(double rises, double falls, double apart) {
+        public static final SlopeChange NONE = new SlopeChange(0, 0, 0);
     }
 }

@@ -48,7 +48,8 @@ final class LinearError {
         for (int group = 0; group < sum.length; group++) {
             double factor = factors[Math.min(group, factors.length - 1)];
             double[] theirs = other.in(group);
-            double[] cells = Arrays.copyOf(in(group), Math.max(rounding + 1, Math.max(in(group).length, theirs.length)));
+            double[] cells =
+                    Arrays.copyOf(in(group), Math.max(rounding + 1, Math.max(in(group).length, theirs.length)));
             for (int source = 0; source < theirs.length; source++) {
                 cells[source] += factor * theirs[source];
             }

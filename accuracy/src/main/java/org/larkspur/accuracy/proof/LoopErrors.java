@@ -1,7 +1,7 @@
 package org.larkspur.accuracy.proof;
 
-import org.larkspur.planner.loops.LogisticModel;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.planner.loops.LogisticModel;
 
 /** Hears of the points at which a loop asks for gradients and losses, and bounds the errors of the replies. */
 public abstract sealed class LoopErrors permits Recognition, DescentBound {

@@ -1,19 +1,19 @@
 package org.larkspur.accuracy.proof;
 
 import java.util.Arrays;
-import org.larkspur.algebra.BinaryOp;
-import org.larkspur.kernels.dense.Cellwise;
-import java.util.stream.IntStream;
 import java.util.Map;
-import org.larkspur.algebra.Matrix;
 import java.util.Optional;
-import org.larkspur.language.RangeObserver;
+import java.util.WeakHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.language.RangeObserver;
 import org.larkspur.planner.loops.Score;
 import org.larkspur.planner.loops.ScoreFold;
-import java.util.function.Supplier;
-import org.larkspur.algebra.UnaryOp;
-import java.util.WeakHashMap;
 
 /**
  * The central values that rest on a loop's replies, each with a ball that holds its exact value. Sums and multiples of gradients also
@@ -56,8 +56,8 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
     }
 
     Vector at(Score score) {
- return scores.of(score);
-}
+        return scores.of(score);
+    }
 
     void broadcasts(RangedMatrix value) {
         radiiOfConstants.merge(value.value().values(), radiusOf(value), Math::max);
@@ -73,9 +73,12 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
             RangedMatrix ranges = byCells.get();
             Unproved.unless(
                     step.inputs().stream()
-                            .anyMatch(input -> input.value().values() == step.result().values()
-                                    && Arrays.equals(input.full().low(), ranges.full().low())
-                                    && Arrays.equals(input.full().high(), ranges.full().high())),
+                            .anyMatch(input -> input.value().values()
+                                            == step.result().values()
+                                    && Arrays.equals(
+                                            input.full().low(), ranges.full().low())
+                                    && Arrays.equals(
+                                            input.full().high(), ranges.full().high())),
                     "rounding decides which of two values it takes");
             return ranges;
         }
@@ -156,7 +159,8 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
     private Optional<Vector> multiple(BinaryOp function, RangedMatrix operand, RangedMatrix by, Matrix result) {
         Factor factor = Factor.of(function, by);
         return vectorOf(operand, result)
-                .flatMap(vector -> sources.byGroup(factor.cells).map(byGroup -> times(vector, factor, byGroup, result)));
+                .flatMap(
+                        vector -> sources.byGroup(factor.cells).map(byGroup -> times(vector, factor, byGroup, result)));
     }
 
     private Vector times(Vector vector, Factor factor, double[] byGroup, Matrix result) {
@@ -183,7 +187,8 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
         Matrix result = step.result();
         if (step.operator().isEmpty()) {
             return Math.sqrt(mostCopies(ranges))
-                    * Norms.of(step.inputs().stream().mapToDouble(this::radiusOf).toArray());
+                    * Norms.of(
+                            step.inputs().stream().mapToDouble(this::radiusOf).toArray());
         } else if (!(step.operator().get() instanceof BinaryOp function)) {
             return Double.POSITIVE_INFINITY;
         } else if (function.adds()) {
@@ -250,11 +255,13 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
     public Vector of(Matrix coefficients) {
         Ball ball = balls.get(coefficients.values());
         if (ball == null) {
-            return constant(coefficients, radiiOfConstants.getOrDefault(coefficients.values(), Double.POSITIVE_INFINITY));
+            return constant(
+                    coefficients, radiiOfConstants.getOrDefault(coefficients.values(), Double.POSITIVE_INFINITY));
         }
         return new Vector(
                 coefficients,
-                ball.error.orElseThrow(() -> new Unproved("its coefficients are not a sum of multiples of its gradients")),
+                ball.error.orElseThrow(
+                        () -> new Unproved("its coefficients are not a sum of multiples of its gradients")),
                 ball.radius);
     }
 
@@ -265,7 +272,12 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
 
     @Override
     public Vector scaled(BinaryOp function, Vector vector, Matrix number) {
-        return scaled(function, vector, number, sent.radiusSoFar(number.get(0, 0)), Cellwise.zip(function, vector.value, number));
+        return scaled(
+                function,
+                vector,
+                number,
+                sent.radiusSoFar(number.get(0, 0)),
+                Cellwise.zip(function, vector.value, number));
     }
 
     Vector scaled(BinaryOp function, Vector vector, Matrix number, double radius, Matrix result) {

@@ -1,22 +1,22 @@
 package org.larkspur.accuracy.proof;
 
 import java.util.ArrayList;
-import org.larkspur.algebra.BinaryOp;
-import org.larkspur.kernels.dense.Cellwise;
-import org.larkspur.algebra.fragment.Fragment;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.List;
-import org.larkspur.planner.loops.LogisticAggregate;
-import org.larkspur.planner.loops.LogisticModel;
-import org.larkspur.algebra.Matrix;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
-import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.language.Rounding;
-import java.util.Set;
-import java.util.function.Supplier;
+import org.larkspur.planner.loops.LogisticAggregate;
+import org.larkspur.planner.loops.LogisticModel;
 
 /** Gives one run of a script the ranges that a proof of its descent leaves, and notes how wide those of its outputs are. */
 public final class ProvenRanges implements RangeObserver, Rounding {
@@ -51,10 +51,9 @@ public final class ProvenRanges implements RangeObserver, Rounding {
         return errors;
     }
 
-    public void requireApartFromLoop(Fragment aggregate) {
-        Unproved.unless(
-                !sent.restsOnLoop(aggregate),
-                "the script scores rows with its coefficients for more than their gradient and loss");
+    /** Such an aggregate stands for anything, unless it is a gradient or a loss. So it can be printed, but not written. */
+    public boolean restsOnLoop(Fragment aggregate) {
+        return sent.restsOnLoop(aggregate);
     }
 
     @Override
@@ -79,7 +78,9 @@ public final class ProvenRanges implements RangeObserver, Rounding {
     @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         return loop.apply(aggregate).map(asked -> ofLoop(asked, answer)).orElseGet(() -> {
-            requireApartFromLoop(aggregate);
+            if (restsOnLoop(aggregate)) {
+                return values.note(RangedMatrix.anything(answer), Double.POSITIVE_INFINITY);
+            }
             return others.map(observer -> observer.aggregate(aggregate, answer, place))
                     .orElseGet(() -> RangedMatrix.exact(answer));
         });
@@ -94,7 +95,9 @@ public final class ProvenRanges implements RangeObserver, Rounding {
         }
         double multiple = aggregate.multiple();
         double ofMultiple = rows.of(aggregate.scale()).getFirst().radius();
-        Unproved.unless(ofMultiple < Math.abs(multiple) / 2, "it scales its residuals by a value that is only rounding, or changes with the loop");
+        Unproved.unless(
+                ofMultiple < Math.abs(multiple) / 2,
+                "it scales its residuals by a value that is only rounding, or changes with the loop");
         LoopValues.Vector at = values.at(aggregate.score());
         LoopErrors.Point point = new LoopErrors.Point(asked.point, at.value(), at.error(), at.radius());
         if (aggregate.isLoss()) {

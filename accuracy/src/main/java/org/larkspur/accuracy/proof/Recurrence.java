@@ -52,7 +52,8 @@ public record Recurrence(double momentum, boolean nesterov, List<Double> ridges)
         /** @param nextGradient the source that the gradient at the next point will have */
         Expectation after(LinearError next, double step, int nextGradient) {
             LinearError onward = next.plus(rule.momentum, next.plus(-1, point)).plus(rule.lookahead() * step, slope);
-            double[] byGroup = rule.ridges.stream().mapToDouble(Double::doubleValue).toArray();
+            double[] byGroup =
+                    rule.ridges.stream().mapToDouble(Double::doubleValue).toArray();
             return new Expectation(rule, next, onward, next.times(byGroup, nextGradient), nextGradient);
         }
     }

@@ -1,19 +1,19 @@
 package org.larkspur.accuracy.proof;
 
 import java.util.ArrayList;
-import org.larkspur.algebra.BinaryOp;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.larkspur.planner.loops.LogisticModel;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
-import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.algebra.rows.RowOp;
-import java.util.stream.Stream;
-import org.larkspur.algebra.UnaryOp;
+import org.larkspur.planner.loops.LogisticModel;
+import org.larkspur.planner.rewrite.RowMemo;
 
 /** Bounds the error of each column of a recipe, in any row, from the radii of its central values. It sees no row. */
 final class RowErrors {
@@ -73,7 +73,9 @@ final class RowErrors {
                 && Stream.of(model.design(), model.weight(), model.offset())
                         .flatMap(columns -> of(columns).stream())
                         .allMatch(cell -> Double.isFinite(cell.absolute) && cell.relative < MOST_RELATIVE);
-        Unproved.unless(bounded, "its columns, weights or offset change with the loop, or have a rounding that cannot be bounded");
+        Unproved.unless(
+                bounded,
+                "its columns, weights or offset change with the loop, or have a rounding that cannot be bounded");
     }
 
     /** A later turn may have put a value of the loop where the first had a constant with the same bits. */

@@ -1,16 +1,16 @@
 package org.larkspur.accuracy.proof;
 
 import java.util.Arrays;
-import org.larkspur.algebra.approval.CanonicalText;
-import org.larkspur.algebra.fragment.Fragment;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.larkspur.algebra.Lineage;
 import java.util.Map;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.kernels.ranges.RangedMatrix;
-import org.larkspur.algebra.rows.RowExpr;
 import java.util.Set;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.ranges.RangedMatrix;
 
 /**
  * The radii of the central values in one run's recipes. Recipes go by their values' bits, and may cut cells from a row of them, so a

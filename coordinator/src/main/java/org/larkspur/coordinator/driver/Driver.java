@@ -1,16 +1,14 @@
 package org.larkspur.coordinator.driver;
 
-import org.larkspur.planner.DescentChoice;
-import java.util.Optional;
-import org.larkspur.accuracy.loops.ProvenLoop;
-
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplyLog;
+import org.larkspur.accuracy.loops.ProvenLoop;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
@@ -21,6 +19,7 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.DescentChoice;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
@@ -74,7 +73,11 @@ public final class Driver implements Engine {
         Optional<DescentChoice> descent = planner.descentIn(plan);
         if (descent.isPresent()) {
             switch (ProvenLoop.run(planner, plan, descent.get().policy(), log, options.tolerance())) {
-                case ProvenLoop.Outcome.Proven(AccuracyVerdict.Vouched verdict, int passes, int evaluations, int turns) -> {
+                case ProvenLoop.Outcome.Proven(
+                        AccuracyVerdict.Vouched verdict,
+                        int passes,
+                        int evaluations,
+                        int turns) -> {
                     return resultOf(verdict, new JobResult.Prediction(passes, evaluations, turns));
                 }
                 case ProvenLoop.Outcome.GivenUp(String reason) ->
@@ -106,8 +109,7 @@ public final class Driver implements Engine {
     }
 
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
-    private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance)
-            throws InterruptedException {
+    private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance) throws InterruptedException {
         Forcing forcing = plan.forcing();
         AccuracyVerdict verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log)
                 .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
@@ -135,6 +137,7 @@ public final class Driver implements Engine {
                                 outputs.get(i).names(),
                                 vouched.estimatedErrors().get(i)))
                         .toList(),
-                vouched.result().printed(), prediction);
+                vouched.result().printed(),
+                prediction);
     }
 }

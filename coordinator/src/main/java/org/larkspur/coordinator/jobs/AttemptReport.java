@@ -56,7 +56,13 @@ public record AttemptReport(
             cells += value.values().length;
         }
         JobResult.Prediction loop = result.prediction();
-        Stats whole = new Stats(stats.roundTrips, stats.bytesFromSites, stats.bytesToSites, loop.passes(), loop.evaluations(), loop.iterations());
+        Stats whole = new Stats(
+                stats.roundTrips,
+                stats.bytesFromSites,
+                stats.bytesToSites,
+                loop.passes(),
+                loop.evaluations(),
+                loop.iterations());
         return new AttemptReport(versions, whole, described, abridge(result.printed()), null);
     }
 

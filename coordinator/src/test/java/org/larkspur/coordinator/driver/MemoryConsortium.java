@@ -243,6 +243,9 @@ final class MemoryConsortium implements Consortium {
         }
         Fragment plain = fragment.with(
                 fragment.cohort(), fragment.operands().stream().map(whole::get).toList());
+        if (plain instanceof Fragment.LogisticPath path && !PlainEvaluator.meetsTerms(path, sites.get(site))) {
+            return Refusal.OUTSIDE_TERMS;
+        }
         Partial partial = PlainEvaluator.evaluate(plain, sites.get(site));
         Partial released = partial instanceof MomentTable table
                 ? withholdRareCells((Fragment.Moments) plain, table, site)

@@ -44,8 +44,7 @@ record Scripts(MemoryConsortium consortium, String opening) {
     JobResult result(String script, RunOptions options) throws InterruptedException {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         try (RecoveryLog log = new RecoveryLog()) {
-            return new Driver(consortium)
-                    .run(attempt, submission(script), options, log);
+            return new Driver(consortium).run(attempt, submission(script), options, log);
         }
     }
 

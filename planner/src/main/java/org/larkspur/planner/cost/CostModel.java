@@ -1,7 +1,5 @@
 package org.larkspur.planner.cost;
 
-import org.larkspur.algebra.rows.RowExpr;
-
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.PlanNode;
@@ -53,7 +52,10 @@ public final class CostModel {
         long in = group.sites() * Double.BYTES * rank * (3L * cols + turns);
         double flops = (double) cols * cols + 8.0 * rank * cols + 4.0 * Math.min(rank * (cols + turns), turns * cols);
         double ofPass = group.secondsOfATrip() + cols * group.secondsPerColumn();
-        return Estimate.of(PASSES_OF_A_PREDICTION, PASSES_OF_A_PREDICTION, PASSES_OF_A_PREDICTION * ofPass + flops * group.secondsPerFlop())
+        return Estimate.of(
+                        PASSES_OF_A_PREDICTION,
+                        PASSES_OF_A_PREDICTION,
+                        PASSES_OF_A_PREDICTION * ofPass + flops * group.secondsPerFlop())
                 .plus(Estimate.ofTraffic(out, in, (out + in) * group.secondsPerByte()));
     }
 

@@ -268,7 +268,12 @@ public final class Bilinear {
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             tables.get(b)
-                    .contract(block.first(), block.second(), false, false, (i, j, value, _, _) -> cells[cellOf(block, i, j)] += value);
+                    .contract(
+                            block.first(),
+                            block.second(),
+                            false,
+                            false,
+                            (i, j, value, _, _) -> cells[cellOf(block, i, j)] += value);
         }
         return shaped(cells);
     }

@@ -1,12 +1,12 @@
 package org.larkspur.planner.loops;
 
-import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.UnaryOp;
 import java.util.function.UnaryOperator;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
 
 /** The rows of a logistic fit. A row's residual is {@code weight * (sigmoid(design %*% w + offset) - label)}. */
 public record LogisticModel(Cohort cohort, RowExpr design, RowExpr label, RowExpr weight, RowExpr offset) {

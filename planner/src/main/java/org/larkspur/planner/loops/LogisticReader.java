@@ -1,21 +1,20 @@
 package org.larkspur.planner.loops;
 
 import java.util.ArrayList;
-import org.larkspur.algebra.BinaryOp;
-import java.util.function.BinaryOperator;
-import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.fragment.Fragment;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.larkspur.algebra.Matrix;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
-import java.util.stream.Stream;
-import org.larkspur.algebra.UnaryOp;
-
 import org.larkspur.planner.loops.ScoreTerm.Curve;
 import org.larkspur.planner.loops.ScoreTerm.Kind;
 
@@ -110,7 +109,8 @@ public final class LogisticReader {
                 // DML reads -X %*% w as (-X) %*% w.
                 RowExpr design = Score.minus(node.input(0));
                 yield Score.isNegation(node.input(0))
-                        ? Optional.of(ScoreTerm.of(Score.of(design, design.times(coefficients))).negate())
+                        ? Optional.of(ScoreTerm.of(Score.of(design, design.times(coefficients)))
+                                        .negate())
                                 .filter(_ -> !Score.isNegation(design))
                         : Optional.of(ScoreTerm.of(Score.of(node.input(0), node)));
             }
@@ -151,7 +151,8 @@ public final class LogisticReader {
         }
         return switch (function) {
             case ADD -> term.plus(column, false);
-            case SUBTRACT -> left.isPresent() ? term.plus(column, true) : term.negate().plus(column, false);
+            case SUBTRACT ->
+                left.isPresent() ? term.plus(column, true) : term.negate().plus(column, false);
             case MULTIPLY ->
                 Optional.of(term.times(column))
                         .filter(product -> !product.isLinear() || column.op() instanceof RowOp.Constant);
@@ -167,7 +168,8 @@ public final class LogisticReader {
         RowExpr design = left.curve().score().design();
         if (left.isLinear() && right.isLinear()) {
             return Optional.of(ScoreTerm.of(Score.of(design, node)))
-                    .filter(_ -> function.adds() && design.equals(right.curve().score().design()));
+                    .filter(_ -> function.adds()
+                            && design.equals(right.curve().score().design()));
         }
         if (!left.curve().score().hasCoefficientsOf(right.curve().score())) {
             return Optional.empty();

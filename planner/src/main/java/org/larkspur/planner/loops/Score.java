@@ -1,9 +1,9 @@
 package org.larkspur.planner.loops;
 
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.algebra.UnaryOp;
 
 /**
  * {@code design %*% w + offset} for some coefficients w, which a {@link ScoreFold} finds.

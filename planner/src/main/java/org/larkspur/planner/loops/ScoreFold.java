@@ -1,16 +1,16 @@
 package org.larkspur.planner.loops;
 
-import org.larkspur.algebra.BinaryOp;
-import org.larkspur.kernels.dense.Cellwise;
 import java.util.IdentityHashMap;
 import java.util.List;
-import org.larkspur.algebra.Lru;
 import java.util.Map;
-import org.larkspur.algebra.Matrix;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lru;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
 
 /**
  * Finds a score's coefficients, so that {@code score - 0.1 * (X %*% g)} becomes {@code X %*% (w - 0.1 * g)}. A loop that carries

@@ -1,10 +1,10 @@
 package org.larkspur.planner.loops;
 
-import org.larkspur.algebra.BinaryOp;
 import java.util.List;
 import java.util.Optional;
-import org.larkspur.algebra.rows.RowExpr;
 import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.rows.RowExpr;
 
 /**
  * A known function of a score, times columns that are taken not to change with the model. Each operation returns the term that its
@@ -70,7 +70,10 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
         return factor.equals(RowExpr.ONE)
                 ? this
                 : new ScoreTerm(
-                        curve, negative, Stream.concat(factors.stream(), Stream.of(factor)).toList(), mostScore);
+                        curve,
+                        negative,
+                        Stream.concat(factors.stream(), Stream.of(factor)).toList(),
+                        mostScore);
     }
 
     /** The exponential or the sigmoid of a score. */
@@ -83,9 +86,7 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
     }
 
     Optional<ScoreTerm> reciprocal() {
-        return isBare(Kind.ONE_PLUS_EXP)
-                ? bare(curve.as(Kind.SIGMOID).mirrored(), false, mostScore)
-                : Optional.empty();
+        return isBare(Kind.ONE_PLUS_EXP) ? bare(curve.as(Kind.SIGMOID).mirrored(), false, mostScore) : Optional.empty();
     }
 
     Optional<ScoreTerm> over(ScoreTerm divisor) {
