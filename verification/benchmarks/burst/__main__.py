@@ -30,6 +30,7 @@ def parse_options() -> argparse.Namespace:
     add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
     add("--iterations", type=int, default=300, help="of each logistic job")
     add("--coordinators", type=int, default=3)
+    add("--force", action="append", default=[], metavar="CHOICE=ALTERNATIVE", help="for every job, such as loops=step")
     add("--kill", choices=("largest-lender", "leader"), help="kill this node midway, and start it again")
     add("--timeout", type=float, default=3600, metavar="SECONDS", help="a job that takes longer counts as failed")
     add("--json", type=Path, metavar="FILE", help="write all the figures there, with every job's wait")
@@ -43,6 +44,9 @@ def parse_options() -> argparse.Namespace:
     options.jobs = options.jobs or (80 if options.mix == "descent" else 200)
     if options.jobs < 3 or options.iterations < 1:
         parser.error("it takes at least 3 jobs and 1 iteration")
+    if not all("=" in each for each in options.force):
+        parser.error("--force takes a choice and its alternative, such as loops=step")
+    options.force = dict(each.split("=", 1) for each in options.force)
     if options.dir and options.dir.exists() and any(options.dir.iterdir()):
         parser.error(f"{options.dir} is not empty, and the burst must meet a version that no job has touched")
     return options
@@ -68,7 +72,7 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     print("starting the cluster ...", flush=True)
     with running_cluster(options.dir or scratch / "run", data.sites, coordinators=options.coordinators) as cluster:
         print(f"running {len(jobs)} jobs ...", flush=True)
-        burst = run_burst(cluster, arrivals, options.kill, options.timeout)
+        burst = run_burst(cluster, arrivals, options.kill, options.timeout, options.force)
         print("auditing the boundary logs ...", flush=True)
         return figures.figures(arrivals, burst, pooled, data, cluster.failed_audits())
 
@@ -78,6 +82,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="larkspur-bench-") as scratch:
         result = benchmark(options, Path(scratch))
     setting = {name: getattr(options, name) for name in ("mix", "rows", "seed", "jobs", "iterations", "coordinators")}
+    setting |= options.force
     if options.json:
         options.json.write_text(json.dumps({"setting": setting, **result}, indent=1))
     caption = ", ".join(f"{name} {value}" for name, value in setting.items())

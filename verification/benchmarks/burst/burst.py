@@ -14,6 +14,7 @@ from .scripts import submission
 from .usage import Usage
 
 LARGEST_LENDER = "lender-01"
+TRIPS_OF_A_PREDICTION = 12
 
 
 @dataclass(frozen=True)
@@ -32,8 +33,10 @@ class Burst:
     kill: Kill | None
 
 
-def run_burst(cluster: Cluster, arrivals: list[Arrival], kill: str | None, timeout: float) -> Burst:
-    analysts = Analysts(cluster, arrivals)
+def run_burst(
+    cluster: Cluster, arrivals: list[Arrival], kill: str | None, timeout: float, force: dict | None = None
+) -> Burst:
+    analysts = Analysts(cluster, arrivals, force)
     before = Usage.before(cluster)
     outcomes, seconds, killed = analysts.run(timeout, kill)
     after = Usage.after(cluster)
@@ -44,9 +47,9 @@ def run_burst(cluster: Cluster, arrivals: list[Arrival], kill: str | None, timeo
 class Analysts:
     """A wait runs from the appointed time, so it includes connecting and any delay in this client."""
 
-    def __init__(self, cluster: Cluster, arrivals: list[Arrival]):
+    def __init__(self, cluster: Cluster, arrivals: list[Arrival], force: dict | None = None):
         self._cluster = cluster
-        self._all = [_Analyst(cluster.analyst(number + 1), arrival) for number, arrival in enumerate(arrivals)]
+        self._all = [_Analyst(cluster.analyst(number + 1), arrival, force) for number, arrival in enumerate(arrivals)]
 
     def run(self, timeout: float, kill: str | None = None) -> tuple[list[Outcome], float, Kill | None]:
         """Returns the outcomes, the seconds that they took together, and what was killed."""
@@ -82,15 +85,15 @@ class _Clock:
 
 
 class _Analyst:
-    def __init__(self, api: Api, arrival: Arrival):
-        self.api, self.arrival = api, arrival
+    def __init__(self, api: Api, arrival: Arrival, force: dict | None):
+        self.api, self.arrival, self.force = api, arrival, force or {}
         self._submission = submission(arrival.job)
         self.job_id, self.finished = None, False
 
     def run(self, clock: _Clock, timeout: float) -> Outcome:
         clock.wait_until(self.arrival.at)
         try:
-            reply = self.api.submit(*self._submission)
+            reply = self.api.submit(*self._submission, force=self.force)
             self.job_id = reply.body.get("id")
             job = self.api.wait(self.job_id, timeout) if reply.status == 202 else {"state": "FAILED", **reply.body}
         finally:
@@ -102,10 +105,11 @@ def _kill_midway(cluster: Cluster, victim: str, analysts: list[_Analyst], clock:
     """Midway is when the first logistic job has made half its round trips. The node is started again at once."""
     number, watched = next((n, each) for n, each in enumerate(analysts, 1) if isinstance(each.arrival.job, Logistic))
     eventually(lambda: watched.job_id or watched.finished, 600, "the watched job to be accepted")
+    trips = watched.arrival.job.iterations if watched.force.get("loops") == "step" else TRIPS_OF_A_PREDICTION
     with cluster.analyst(number) as api:
         while watched.job_id and (job := api.job(watched.job_id))["state"] not in ENDED:
             stats = job["stats"]
-            if stats["round_trips"] >= watched.arrival.job.iterations / 2:
+            if stats["round_trips"] >= trips / 2:
                 break
             time.sleep(0.25)
     node = LARGEST_LENDER if victim == "largest-lender" else eventually(cluster.leader, 60, "a leader")

@@ -102,6 +102,7 @@ def summary(result: dict) -> list[str]:
     return lines + [
         f"jobs per hour: {result['jobs_per_hour']:.0f}",
         f"passes over the largest lender: {result['passes_over_largest_lender']:.0f}",
+        f"loops that ran ahead: {sum(bool((job['stats'] or {}).get('predicted_iterations')) for job in result['jobs'])}",
         f"bytes read: {result['bytes_read'] / 1e9:.1f} GB",
         "CPU seconds: " + ", ".join(f"{group} {seconds:.0f}" for group, seconds in result["cpu_seconds"].items()),
         "WAN bytes: {:.1f} MB from the sites, {:.1f} MB to them".format(

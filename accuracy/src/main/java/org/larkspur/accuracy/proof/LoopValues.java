@@ -67,6 +67,9 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
         if (step.inputs().stream().noneMatch(this::restsOnLoop)) {
             return byCells.get();
         }
+        if (step.inputs().stream().anyMatch(input -> restsOnLoop(input) && !Double.isFinite(radiusOf(input)))) {
+            return unbounded(step.result());
+        }
         boolean shared = step.inputs().stream()
                 .anyMatch(input -> input.value().values() == step.result().values());
         if (shared) {
@@ -98,6 +101,11 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
             balls.put(ranges.value().values(), new Ball(radius, Optional.empty()));
         }
         return ranges;
+    }
+
+    /** Nothing is known of the value, nor of any that is computed from it. */
+    RangedMatrix unbounded(Matrix value) {
+        return note(RangedMatrix.anything(value), Double.POSITIVE_INFINITY);
     }
 
     /** Rounded outwards, so that no radius vanishes beside its cell. */

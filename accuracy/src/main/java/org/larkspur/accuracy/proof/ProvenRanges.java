@@ -79,7 +79,7 @@ public final class ProvenRanges implements RangeObserver, Rounding {
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         return loop.apply(aggregate).map(asked -> ofLoop(asked, answer)).orElseGet(() -> {
             if (restsOnLoop(aggregate)) {
-                return values.note(RangedMatrix.anything(answer), Double.POSITIVE_INFINITY);
+                return values.unbounded(answer);
             }
             return others.map(observer -> observer.aggregate(aggregate, answer, place))
                     .orElseGet(() -> RangedMatrix.exact(answer));
