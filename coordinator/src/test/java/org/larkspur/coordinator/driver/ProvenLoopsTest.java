@@ -104,7 +104,7 @@ class ProvenLoopsTest {
                 "B = B - 0.2 * (G - 0.001 * B) | a fixed ridge",
                 "B = B - 0.2 * G; if (i == 150) { B = B / 2 } | a fixed ridge",
                 "B = B + 0.001 * G | a gradient step",
-                "B = B - 0.2 * G; losses[i, 1] = mean(sigmoid(X %*% B)) | scored with",
+                "B = B - 0.2 * G; if (i == 200) { losses[i, 1] = mean(sigmoid(X %*% B)) } | scored with",
                 "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B + as.scalar(B[1, 1])) - y) / n | same rows and columns",
                 "B = B - 0.1 * t(X) %*% tanh(X %*% B - amount) / n | logistic descent",
             })

@@ -39,7 +39,8 @@ final class ProvableSteps {
             return false;
         }
         BinaryOp function = step.operator() instanceof BinaryOp binary ? binary : null;
-        boolean zerosArePositive = function != null && (function.isLogical() || function.adds());
+        boolean zerosArePositive = (function != null && (function.isLogical() || function.adds()))
+                || (step.operator() instanceof UnaryOp test && test.isLogical());
         zeroMayHaveEitherSign |= rounded && !zerosArePositive && hasExactZero(result);
         return !(function != null && function.hasPole() && hasInfinity(result.value()));
     }
