@@ -46,7 +46,7 @@ public final class FilterEvidence {
         return !ordinaryWeight && rules.narrow(rows[0], rows[0] + rows[1]);
     }
 
-    private boolean settled() {
+    boolean settled() {
         return ordinaryWeight || (rows[0] >= threshold && rows[1] >= threshold);
     }
 

@@ -103,7 +103,7 @@ public final class ReleaseGate {
     }
 
     /** Neither the sign of a zero nor the payload of a NaN may carry anything out. */
-    private void admit(int cell, double value, long contributing) {
+    void admit(int cell, double value, long contributing) {
         values[cell] = contributing == 0 && Double.isFinite(value) ? 0 : Double.isNaN(value) ? Double.NaN : value + 0.0;
         judged.set(cell);
         if (contributing > 0) {
@@ -119,7 +119,7 @@ public final class ReleaseGate {
         }
     }
 
-    private void refuse(Optional<Refusal> reason) {
+    void refuse(Optional<Refusal> reason) {
         if (refusal.isEmpty()) {
             refusal = reason;
         }

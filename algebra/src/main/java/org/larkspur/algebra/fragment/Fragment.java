@@ -119,7 +119,8 @@ public sealed interface Fragment {
      *
      * <p>The answer has a row for each point, and its cells add up over sites. For a design of d columns, the first d are
      * the sum of {@code x_i} times the residual. Column d is the sum of {@code weight_i (softplus(z) - label_i z)}, and
-     * column d + 1 is {@link CoarseBounds#driftSchedule}. Each of these two is zero unless the terms ask for it.
+     * columns d + 1 and d + 2 are the {@link CoarseBounds#driftSchedule} of the slopes' rises and of their falls. These three
+     * are zero unless the terms ask for them.
      *
      * <p>Proofs rest on this accuracy, which holds for any number of rows:
      *
@@ -129,7 +130,8 @@ public sealed interface Fragment {
      *   <li>A probability is within 4 * 2^-52 of that score's. The one that the gradient uses is within the terms' misfit
      *       of that, in every row and at every point.
      *   <li>A row's loss is good to a few last places of {@code softplus(z) + |z|}.
-     *   <li>A sum is good to 32 last places of the sum of its terms' magnitudes.
+     *   <li>A sum is good to 32 last places of the sum of its terms' magnitudes. Under a misfit, a gradient's terms
+     *       are the parts into which a site splits each residual, and a row's add up to at most {@code 2 weight_i |x_i|}.
      *   <li>A row of the design that is all zeros adds exactly zero to a gradient.
      * </ul>
      *
@@ -228,7 +230,7 @@ public sealed interface Fragment {
             case Cross cross -> cross.right().cols();
             case Moments moments -> moments.right().cols() + 1;
             case KeptGramProduct product -> product.factor().cols();
-            case LogisticPath path -> path.design().cols() + 2;
+            case LogisticPath path -> path.design().cols() + 3;
             case Curvature _ -> 3;
         };
     }

@@ -9,8 +9,8 @@ import org.larkspur.algebra.Lineage;
  * @param mostScore bounds the magnitude of every score. It is 16, 512 or infinite
  * @param misfit how far the probability that is used may be from the one computed: 0, or a power of two from 2^-48 to
  *     2^-36
- * @param steadyRatio the factor, between 0 and 1, by which a row's slope may change from point to point without counting
- *     as drift, or 0 if no drift is wanted
+ * @param steadyRatio between 0 and 1: a row's slope may rise by its inverse from point to point without counting
+ *     as drift. It is 0 if no drift is wanted
  */
 public record PathTerms(boolean loss, boolean binaryLabel, double mostScore, double misfit, double steadyRatio) {
     /** Plain gradients, at any finite scores. */

@@ -2,6 +2,7 @@ package org.larkspur.algebra.reference;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleBinaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.CoarseBounds;
@@ -38,15 +39,21 @@ final class PlainDescent {
                 operands.get(2),
                 PlainEvaluator.tabulate(
                         rows, points, (row, k) -> path.terms().loss() ? loss(scores.get(row, k), label[row]) : 0));
-        double[] drifts = path.terms().drift()
-                ? drifts(design, operands.get(2), scores, path.terms().steadyRatio())
-                : new double[points];
+        double ratio = path.terms().steadyRatio();
+        List<double[]> rest = List.of(
+                losses.values(),
+                ratio > 0
+                        ? drifts(
+                                design,
+                                operands.get(2),
+                                scores,
+                                (before, slope) -> CoarseBounds.rise(before, slope, ratio))
+                        : new double[points],
+                ratio > 0 ? drifts(design, operands.get(2), scores, CoarseBounds::fall) : new double[points]);
         return PlainEvaluator.tabulate(
                 points,
-                design.cols() + 2,
-                (k, col) -> col < design.cols()
-                        ? gradients.get(k, col)
-                        : col == design.cols() ? losses.get(0, k) : drifts[k]);
+                path.resultCols(),
+                (k, col) -> col < design.cols() ? gradients.get(k, col) : rest.get(col - design.cols())[k]);
     }
 
     private static Matrix scores(Fragment.LogisticPath path, List<Matrix> operands) {
@@ -59,7 +66,7 @@ final class PlainDescent {
                 (row, k) -> mixed.get(row, k) + operands.get(3).get(row, 0));
     }
 
-    private static double[] drifts(Matrix design, Matrix weight, Matrix scores, double steadyRatio) {
+    private static double[] drifts(Matrix design, Matrix weight, Matrix scores, DoubleBinaryOperator excess) {
         Matrix lengths = squaredLengths(design);
         Matrix excesses = PlainEvaluator.tabulate(
                 scores.rows(),
@@ -67,8 +74,7 @@ final class PlainDescent {
                 (row, k) -> k == 0
                         ? 0
                         : lengths.get(row, 0)
-                                * CoarseBounds.excess(
-                                        slope(scores.get(row, k - 1)), slope(scores.get(row, k)), steadyRatio));
+                                * excess.applyAsDouble(slope(scores.get(row, k - 1)), slope(scores.get(row, k))));
         return CoarseBounds.driftSchedule(
                 PlainEvaluator.cross(weight, excesses).values(),
                 PlainEvaluator.cross(weight, lengths).get(0, 0));

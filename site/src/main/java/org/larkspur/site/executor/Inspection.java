@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -37,7 +38,12 @@ record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
                     fragment.roots(),
                     cohort.rows(),
                     request.kept().folds());
-            if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS) {
+            if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS
+                    || (fragment instanceof Fragment.LogisticPath path
+                            && Math.max(
+                                            path.points().count(),
+                                            path.points().basis().cols())
+                                    > PathPoints.MOST)) {
                 throw Declined.because(Refusal.TOO_LARGE);
             }
             return new Inspection(Optional.empty(), keeps);

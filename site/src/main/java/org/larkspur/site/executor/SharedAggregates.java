@@ -108,6 +108,7 @@ final class SharedAggregates {
     private static Optional<Key> keyOf(Request request, Fragment fragment) {
         long cells = (long) fragment.resultRows() * fragment.resultCols();
         boolean common = cells <= MOST_CELLS_OF_ONE
+                && !(fragment instanceof Fragment.LogisticPath)
                 && RowExpr.inputsFirst(fragment.roots()).stream()
                         .map(RowExpr::op)
                         .noneMatch(op ->

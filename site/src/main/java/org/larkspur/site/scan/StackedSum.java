@@ -123,20 +123,12 @@ final class StackedSum implements Summation {
     @Override
     public void addTo(BufferNeeds footprint) {
         footprint.add(narrow);
-        switch (wide) {
-            case WideSide.Folded(FoldedView view) -> footprint.add(view);
-            case WideSide.Copied copied -> {
-                footprint.add(copied.operand());
-                footprint.copy(copied.panelCols());
-            }
-        }
+        wide.addTo(footprint);
     }
 
     @Override
     public Optional<DerivedTable> derivedTable() {
-        return wide instanceof WideSide.Folded(FoldedView view) && view.source() instanceof DerivedTable table
-                ? Optional.of(table)
-                : Optional.empty();
+        return wide.derivedTable();
     }
 
     @Override

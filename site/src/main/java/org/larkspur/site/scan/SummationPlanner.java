@@ -42,9 +42,17 @@ final class SummationPlanner {
             case Fragment.Sums sums -> cross(sums.input(), RowExpr.ONE);
             case Fragment.Cross cross -> cross(cross.left(), cross.right());
             case Fragment.Extremes extremes -> List.of(new ExtremeSearch(extremes));
-            case Fragment.Moments _, Fragment.KeptGramProduct _, Fragment.LogisticPath _, Fragment.Curvature _ ->
+            case Fragment.LogisticPath path -> List.of(path(path));
+            case Fragment.Moments _, Fragment.KeptGramProduct _, Fragment.Curvature _ ->
                 throw new IllegalArgumentException("not a plain aggregate");
         };
+    }
+
+    private Summation path(Fragment.LogisticPath path) {
+        return PathSum.of(
+                request.rules(),
+                PathRows.of(path, splitter.split(path.design())),
+                cells -> statistics.slowPaths().countTerms(cells, cohort.rows()));
     }
 
     /** Sums are 1 x k, which lies in memory as the k x 1 that is planned here. */

@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PanelColumns;
@@ -18,6 +19,22 @@ sealed interface WideSide {
 
     /** The summations that count some cells exactly, each the wide column times the narrow width plus the narrow one. */
     List<Summation> exactly(Rules rules, Operand narrow, CellLayout layout, int[] cells);
+
+    default void addTo(BufferNeeds footprint) {
+        switch (this) {
+            case Folded(FoldedView view) -> footprint.add(view);
+            case Copied copied -> {
+                footprint.add(copied.operand());
+                footprint.copy(copied.panelCols());
+            }
+        }
+    }
+
+    default Optional<DerivedTable> derivedTable() {
+        return this instanceof Folded(FoldedView view) && view.source() instanceof DerivedTable table
+                ? Optional.of(table)
+                : Optional.empty();
+    }
 
     record Folded(FoldedView view) implements WideSide {
         @Override

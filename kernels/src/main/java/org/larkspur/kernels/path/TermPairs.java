@@ -1,0 +1,154 @@
+package org.larkspur.kernels.path;
+
+import static org.larkspur.kernels.path.BatchProducts.LANES;
+import static org.larkspur.kernels.path.BatchProducts.SPECIES;
+import static org.larkspur.kernels.path.PathBatch.ROWS;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.OptionalDouble;
+import jdk.incubator.vector.DoubleVector;
+
+/**
+ * Looks, for each point of a path and each column, for enough disjoint pairs of rows whose terms clearly differ, and
+ * likewise for each column by itself. Most cells have enough after three batches. Only the rest are followed further,
+ * such as a rare flag's, or those of a point at which all the scores are zero.
+ */
+public final class TermPairs {
+    /** Terms that are closer may differ only by their rounding. */
+    private static final double CLEARLY = 0x1p-40;
+
+    private final int points;
+    private final int width;
+    private final int enough;
+
+    /** Point-major. After the last point come the columns by themselves. */
+    private final double[] pairs;
+
+    /** For each place, the first point that lacks pairs, or the number of points. */
+    private final int[] lacking;
+
+    /** The columns that lack pairs by themselves, and so have had their range taken in every row. */
+    private final BitSet unvaried;
+
+    private final double[] low;
+    private final double[] high;
+
+    /** @param wanted the places that will be asked about */
+    public TermPairs(PathShape shape, BitSet wanted, int enough) {
+        this.enough = enough;
+        points = shape.count();
+        width = shape.width();
+        pairs = new double[(points + 1) * width];
+        lacking = new int[width];
+        Arrays.setAll(lacking, place -> wanted.get(place) ? 0 : points);
+        unvaried = (BitSet) wanted.clone();
+        low = new double[width];
+        high = new double[width];
+        Arrays.fill(low, Double.POSITIVE_INFINITY);
+        Arrays.fill(high, Double.NEGATIVE_INFINITY);
+    }
+
+    /**
+     * Returns whether it wants to see further batches.
+     *
+     * @param most the greatest magnitude of each row's residuals
+     */
+    public boolean add(PathBatch batch, double[] most) {
+        double[] factors = new double[ROWS];
+        Arrays.fill(factors, 1);
+        addColumns(batch, factors);
+        BitSet vectors = new BitSet();
+        for (int place = 0; place < width; place++) {
+            if (lacking[place] < points && hasTerms(batch, place, most)) {
+                vectors.set(place / LANES);
+            }
+        }
+        int[] open = vectors.stream().map(vector -> vector * LANES).toArray();
+        for (int point = 0; open.length > 0 && point < points; point++) {
+            batch.residuals().at(point, factors);
+            for (int col : open) {
+                if (lacks(point, col)) {
+                    count(batch, col, factors, point * width + col);
+                }
+            }
+        }
+        boolean wantsMore = !unvaried.isEmpty();
+        for (int place = 0; place < width; place++) {
+            while (lacking[place] < points && varied(lacking[place], place)) {
+                lacking[place]++;
+            }
+            wantsMore |= lacking[place] < points;
+        }
+        return wantsMore;
+    }
+
+    private void addColumns(PathBatch batch, double[] ones) {
+        int counted = -1;
+        for (int place = unvaried.nextSetBit(0); place >= 0; place = unvaried.nextSetBit(place + 1)) {
+            if (place - place % LANES != counted) {
+                counted = place - place % LANES;
+                count(batch, counted, ones, points * width + counted);
+            }
+            for (int row = 0; row < batch.rows && low[place] >= high[place]; row++) {
+                low[place] = Math.min(low[place], batch.cell(row, place));
+                high[place] = Math.max(high[place], batch.cell(row, place));
+            }
+            unvaried.set(place, !variedByItself(place));
+        }
+    }
+
+    private static boolean hasTerms(PathBatch batch, int place, double[] most) {
+        for (int row = 0; row < batch.rows; row++) {
+            if (batch.cell(row, place) != 0 && most[row] != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean lacks(int point, int col) {
+        for (int place = col; place < col + LANES; place++) {
+            if (lacking[place] <= point && !varied(point, place)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void count(PathBatch batch, int col, double[] factors, int at) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        DoubleVector clearly = DoubleVector.broadcast(SPECIES, CLEARLY);
+        DoubleVector found = DoubleVector.fromArray(SPECIES, pairs, at);
+        for (int row = 1; row < batch.rows; row += 2) {
+            DoubleVector first = DoubleVector.fromArray(SPECIES, batch.design, (row - 1) * batch.stride + col)
+                    .mul(DoubleVector.broadcast(SPECIES, factors[row - 1]));
+            DoubleVector second = DoubleVector.fromArray(SPECIES, batch.design, row * batch.stride + col)
+                    .mul(DoubleVector.broadcast(SPECIES, factors[row]));
+            found = found.add(zero.blend(
+                    one, first.abs().mul(clearly).lt(first.sub(second).abs())));
+        }
+        found.intoArray(pairs, at);
+    }
+
+    /** Adds what was found in other rows. */
+    public void merge(TermPairs other) {
+        Arrays.setAll(pairs, at -> pairs[at] + other.pairs[at]);
+        Arrays.setAll(low, place -> Math.min(low[place], other.low[place]));
+        Arrays.setAll(high, place -> Math.max(high[place], other.high[place]));
+    }
+
+    public boolean varied(int point, int place) {
+        return pairs[point * width + place] >= enough;
+    }
+
+    public boolean variedByItself(int place) {
+        return varied(points, place);
+    }
+
+    /** The one value that a column was found to have in every row, if any. */
+    public OptionalDouble onlyValue(int place) {
+        return low[place] == high[place] ? OptionalDouble.of(low[place]) : OptionalDouble.empty();
+    }
+}

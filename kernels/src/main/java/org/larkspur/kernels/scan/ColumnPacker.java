@@ -1,0 +1,122 @@
+package org.larkspur.kernels.scan;
+
+import static org.larkspur.kernels.scan.Lanes.LANES;
+import static org.larkspur.kernels.scan.Lanes.SPECIES;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+
+/**
+ * Copies some of a panel's columns to dense rows, each as {@code (cell - shift) * scale}. It moves whole vectors, so a
+ * column keeps its lane. Lanes that nobody wants become zeros, or take the constant columns.
+ */
+public final class ColumnPacker {
+    private final int[] places;
+
+    /** For each vector of a packed row, the panel's column that it starts at. */
+    private final int[] starts;
+
+    private final double[] shifts;
+    private final double[] scales;
+
+    /** One where the panel's cell is read, and zero elsewhere. */
+    private final double[] read;
+
+    /**
+     * @param positions for each column, the panel's column, or a negative number for a constant
+     * @param columnScales for each column; for a constant, its value
+     * @param panelShifts for each of the panel's columns
+     */
+    public ColumnPacker(int[] positions, double[] columnScales, double[] panelShifts) {
+        places = new int[positions.length];
+        starts = assignPlaces(positions, places);
+        shifts = new double[width()];
+        scales = new double[width()];
+        read = new double[width()];
+        for (int column = 0; column < positions.length; column++) {
+            boolean constant = positions[column] < 0;
+            shifts[places[column]] = constant ? -1 : panelShifts[positions[column]];
+            scales[places[column]] = columnScales[column];
+            read[places[column]] = constant ? 0 : 1;
+        }
+    }
+
+    /** Returns the vectors' starts. */
+    private static int[] assignPlaces(int[] positions, int[] places) {
+        List<Integer> starts = new ArrayList<>();
+        Map<Integer, Integer> latestAt = new HashMap<>();
+        BitSet taken = new BitSet();
+        for (int column = 0; column < positions.length; column++) {
+            if (positions[column] >= 0) {
+                int lane = positions[column] % LANES;
+                Integer vector = latestAt.get(positions[column] - lane);
+                if (vector == null || taken.get(vector * LANES + lane)) {
+                    vector = starts.size();
+                    starts.add(positions[column] - lane);
+                    latestAt.put(positions[column] - lane, vector);
+                }
+                places[column] = vector * LANES + lane;
+                taken.set(places[column]);
+            }
+        }
+        for (int column = 0; column < positions.length; column++) {
+            if (positions[column] < 0) {
+                places[column] = taken.nextClearBit(0);
+                taken.set(places[column]);
+            }
+        }
+        return Arrays.copyOf(starts.stream().mapToInt(start -> start).toArray(), Math.ceilDiv(taken.length(), LANES));
+    }
+
+    /** The cells of a packed row. */
+    public int width() {
+        return starts.length * LANES;
+    }
+
+    /** Where a column lies in a packed row. */
+    public int placeOf(int column) {
+        return places[column];
+    }
+
+    /** Packs the panel's rows that are listed from {@code from} on. The first goes to {@code at}. */
+    public void pack(RowPanel panel, int[] rows, int from, int count, double[] out, int at, int stride) {
+        for (int vector = 0; vector < starts.length; vector++) {
+            packVector(panel, vector, rows, from, from + count, out, at + vector * LANES, stride);
+        }
+    }
+
+    /** Likewise from row-major values, for a packer that takes all their columns in order. */
+    public void pack(double[] values, int from, int count, double[] out, int at, int stride) {
+        for (int row = 0; row < count; row++) {
+            int first = at + row * stride;
+            System.arraycopy(values, (from + row) * places.length, out, first, places.length);
+            Arrays.fill(out, first + places.length, first + width(), 0);
+            VectorFunctions.standardize(out, first, shifts, scales);
+        }
+    }
+
+    private void packVector(
+            RowPanel panel, int vector, int[] rows, int from, int to, double[] out, int first, int stride) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector shift = DoubleVector.fromArray(SPECIES, shifts, vector * LANES);
+        DoubleVector scale = DoubleVector.fromArray(SPECIES, scales, vector * LANES);
+        VectorMask<Double> unread =
+                DoubleVector.fromArray(SPECIES, read, vector * LANES).eq(zero);
+        MemorySegment cells = panel.cells();
+        int col = starts[vector];
+        for (int i = from, at = first; i < to; i++, at += stride) {
+            Lanes.load(cells, panel.offsetOf(rows[i]), col)
+                    .blend(zero, unread)
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, at);
+        }
+    }
+}
