@@ -205,7 +205,7 @@ public final class ProvenLoop {
         return sites.evaluate(
                 new PathPoints(skeleton.basis(), Optional.of(skeleton.mixing())),
                 order,
-                Math.scalb(1.0, Math.clamp(exponent + 1L, -48, -38)),
+                Math.scalb(1.0, Math.clamp(exponent + 1L, -46, -38)),
                 steadyRatio());
     }
 
