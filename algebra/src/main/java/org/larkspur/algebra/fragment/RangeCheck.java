@@ -89,7 +89,10 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
 
     /** @throws IllegalArgumentException if the steps are not those of the fragment */
     public RangeCheck {
-        require(!(fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct));
+        require(!(fragment instanceof Fragment.Moments
+                || fragment instanceof Fragment.KeptGramProduct
+                || fragment instanceof Fragment.LogisticPath
+                || fragment instanceof Fragment.Curvature));
         require(allowance.values().length == 1
                 || (allowance.rows() == fragment.resultRows() && allowance.cols() == fragment.resultCols()));
         require(scope != Scope.SHARE_OF_KINK || fragment instanceof Fragment.Sums);

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -33,6 +34,18 @@ public record InnerFilter(RowExpr vector, boolean condition) {
         List<InnerFilter> filters = suspects(node, views);
         filters.removeIf(filter -> Exemptions.isStored(filter.vector, views, rules, datasets));
         return filters;
+    }
+
+    /** What to search for an aggregate's filters: its operands, and the products with them that a path leaves unwritten. */
+    public static List<RowExpr> recipesOf(Fragment fragment) {
+        if (!(fragment instanceof Fragment.LogisticPath path)) {
+            return fragment.operands();
+        }
+        Stream<RowExpr> factors =
+                path.terms().loss() ? Stream.of(path.weight(), path.label()) : Stream.of(path.weight());
+        return Stream.concat(
+                        path.operands().stream(), factors.map(factor -> factor.zip(BinaryOp.MULTIPLY, RowExpr.ONE)))
+                .toList();
     }
 
     /** The heap to charge for what it takes to find the filters among some nodes, and to hold one tally of each. */

@@ -216,9 +216,11 @@ public final class Evaluator implements AutoCloseable {
     }
 
     private CompletableFuture<Verdict> fromMoments(Request request, Fragment fragment) {
-        CompletableFuture<Verdict> verdict = fragment instanceof Fragment.KeptGramProduct product
-                ? moments.evaluate(request, product)
-                : moments.evaluate(request, (Fragment.Moments) fragment);
+        CompletableFuture<Verdict> verdict = switch (fragment) {
+            case Fragment.KeptGramProduct product -> moments.evaluate(request, product);
+            case Fragment.Curvature curvature -> moments.evaluate(request, curvature);
+            default -> moments.evaluate(request, (Fragment.Moments) fragment);
+        };
         return verdict.exceptionally(Declined::verdictOf);
     }
 

@@ -88,7 +88,9 @@ public final class PlanMemory {
     }
 
     static boolean restsOnMoments(Fragment fragment) {
-        return fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct;
+        return fragment instanceof Fragment.Moments
+                || fragment instanceof Fragment.KeptGramProduct
+                || fragment instanceof Fragment.Curvature;
     }
 
     /** For one plan. */

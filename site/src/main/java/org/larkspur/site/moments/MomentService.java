@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -17,6 +18,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.AuditSample;
 import org.larkspur.gate.AuditedTable;
+import org.larkspur.gate.CurvatureAudit;
 import org.larkspur.gate.KeptProduct;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
@@ -38,6 +40,9 @@ public final class MomentService {
 
     private static final int MOST_FACTOR_COLUMNS = 16;
     private static final int LONGEST_QUEUE = 4096;
+
+    /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
+    private static final long BYTES_OF_ANY_THREAD = 8L << 20;
 
     private static final Executor WAITERS =
             task -> Thread.ofVirtual().name("moments").start(task);
@@ -78,6 +83,31 @@ public final class MomentService {
     public CompletableFuture<Verdict> evaluate(Request request, Fragment.KeptGramProduct product) {
         return CompletableFuture.supplyAsync(
                 () -> fromTable(request, product).orElseGet(() -> inPass(request, product)), WAITERS);
+    }
+
+    /** From the kept table of the design's columns. */
+    public CompletableFuture<Verdict> evaluate(Request request, Fragment.Curvature curvature) {
+        return CompletableFuture.supplyAsync(() -> bound(request, curvature), WAITERS);
+    }
+
+    private Verdict bound(Request request, Fragment.Curvature curvature) {
+        CurvatureTable source = CurvatureTable.of(curvature);
+        if (!fits(source.moments()) || source.bytes() > WorkMemory.LARGEST_BUILD) {
+            return new Verdict.Refused(Refusal.TOO_LARGE);
+        }
+        Supplier<Verdict> exactSums =
+                () -> plain.evaluate(request, curvature.cohort(), List.of(CurvatureTable.sumsBehind(curvature)))
+                        .join()
+                        .getFirst();
+        KeptTable kept = table(request, source.moments());
+        if (kept.whole().isEmpty()) {
+            return kept.verdict();
+        }
+        Supplier<Verdict> audit =
+                () -> new CurvatureAudit(request.rules(), kept.whole().get(), source.design()).verdict(exactSums);
+        return source.bytes() <= BYTES_OF_ANY_THREAD
+                ? audit.get()
+                : queue.run(request.analyst(), source.bytes(), () -> 1, audit);
     }
 
     private Verdict inPass(Request request, Fragment.KeptGramProduct product) {

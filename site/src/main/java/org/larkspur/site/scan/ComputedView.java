@@ -18,11 +18,11 @@ import org.larkspur.gate.view.ColumnView;
  * An expression as a {@link ColumnView} of a computed value in place of a dataset. Jobs that clean a dataset alike, and
  * then each choose, centre and scale its columns in their own way, have the same {@code base}.
  */
-record ComputedView(RowExpr base, ColumnView view) {
+public record ComputedView(RowExpr base, ColumnView view) {
     private static final DatasetName BASE = new DatasetName("computed");
 
     /** The innermost base that there is, which may be the expression itself. */
-    static ComputedView of(RowExpr expr) {
+    public static ComputedView of(RowExpr expr) {
         Set<RowExpr> bases = new HashSet<>();
         Predicate<RowExpr> isBase = node -> {
             boolean computed = node.variesByRow() && !mayBeViewOfInputs(node);

@@ -15,6 +15,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.ReleaseGate;
 import org.larkspur.gate.Verdict;
+import org.larkspur.gate.filter.InnerFilter;
 import org.larkspur.gate.view.ViewFinder;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptName;
@@ -81,7 +82,7 @@ public final class PlainAggregates {
     /** Empty if there are several fragments, and one pass cannot take them all. */
     private Optional<Fused> fuseIfFitting(Request request, Cohort cohort, List<Fragment> fragments) {
         List<RowExpr> operands = new ArrayList<>();
-        fragments.forEach(fragment -> operands.addAll(fragment.operands()));
+        fragments.forEach(fragment -> operands.addAll(InnerFilter.recipesOf(fragment)));
         List<RowExpr> nodes = RowExpr.inputsFirst(operands);
         CohortName name = request.nameOf(cohort);
         try {
@@ -121,7 +122,7 @@ public final class PlainAggregates {
             for (int i = 0; i < fragments.size(); i++) {
                 Fragment fragment = fragments.get(i);
                 Optional<Refusal> filters =
-                        pass.refusal().or(() -> consumer.program().refusal(fragment.operands()));
+                        pass.refusal().or(() -> consumer.program().refusal(InnerFilter.recipesOf(fragment)));
                 ReleaseGate gate =
                         new ReleaseGate(request.rules(), fragment.resultRows(), fragment.resultCols(), filters);
                 pending.add(new Pending(gate, present(plans.get(i), gate)));
