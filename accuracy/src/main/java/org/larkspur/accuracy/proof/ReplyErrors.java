@@ -36,8 +36,8 @@ final class ReplyErrors {
      * @param reach see {@link EvaluatedPath#reach}
      */
     double ofGradient(double[] point, double radius, double reach, double misfit) {
- // A site that shares its products among the points may add terms of twice the size.
- double ofSum = (misfit > 0 ? 2 : 1) * Norms.OF_A_SUM;
+        // A site that shares its products among the points may add terms of twice the size.
+        double ofSum = (misfit > 0 ? 2 : 1) * Norms.OF_A_SUM;
         return Math.sqrt(rows.largest()) * ofScores(point, radius, reach) / 4
                 + Math.sqrt(rows.largest() * rows.weight()) * (misfit + OF_A_SIGMOID + 2 * ofWeight)
                 + Math.sqrt(rows.trace() * rows.weight()) * (ofSum + Norms.largest(relative))

@@ -321,8 +321,10 @@ class DescentsTest {
 
     @Test
     void aStepThatTheGateRefusesFailsTheJob() {
-        consortium.refuses = fragment -> RowExpr.inputsFirst(fragment.roots()).stream()
-                .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
+        consortium.refuses = fragment -> fragment instanceof Fragment.LogisticPath path
+                ? path.points().basis().get(0, 0) < -0.5
+                : RowExpr.inputsFirst(fragment.roots()).stream()
+                        .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
         scripts.assertFails(loop(DESCENT), ErrorCode.TOO_FEW_ROWS);
     }
 

@@ -99,8 +99,8 @@ class DriverTest {
     }
 
     @Test
-    void descentTakesOneRoundTripAnIterationWithItsPerturbedRunAtEverySite() throws InterruptedException {
-        scripts.run(DESCENT.replace("STEP", "0.3"));
+    void unprovenDescentTakesOneRoundTripAnIterationWithItsPerturbedRunAtEverySite() throws InterruptedException {
+        scripts.run(DESCENT.replace("STEP", "0.3"), new RunOptions(1e-9, Map.of("gram", "scan")));
         assertThat(consortium.roundTrips).isEqualTo(41);
         assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasSizeGreaterThan(70);
         assertThat(consortium.received.get(MemoryConsortium.lender(3))).hasSizeGreaterThan(70);

@@ -75,9 +75,9 @@ class EveryIterateTest {
 
     /** A table of moments over many columns is more than a site will release. */
     @Test
-    void aDescentAsksForNothingButItsGradient() throws InterruptedException {
+    void aDescentWhoseTableIsRefusedIsStepped() throws InterruptedException {
+        consortium.refuses = fragment -> fragment instanceof Fragment.Moments || fragment instanceof Fragment.Curvature;
         assertRightAndStepped(150, "for (i in 1:150) { w = w - 0.1 * t(X) %*% (sigmoid(X %*% w) - y) / n }; B = w");
-        assertThat(consortium.received.get(MemoryConsortium.lender(3))).allMatch(Fragment.Cross.class::isInstance);
     }
 
     /** The sites are slow, so that any shortcut would pay. */
@@ -89,8 +89,9 @@ class EveryIterateTest {
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .as("the sites evaluate each iterate, and a perturbed one beside it")
                 .hasSizeGreaterThan(3 * iterations / 2)
-                .as("nothing is surveyed for a model of the loop")
-                .noneMatch(Fragment.Moments.class::isInstance);
+                .as("no pass is spent on a guess")
+                .noneMatch(fragment -> fragment instanceof Fragment.LogisticPath path
+                        && path.points().count() > 1);
     }
 
     /** Four Gaussian columns, the dummy of a segment without defaults, an intercept and the label. */
