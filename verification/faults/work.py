@@ -21,7 +21,7 @@ class Model:
     """A job of the benchmark's burst."""
 
     job: jobs.Job
-    loops: str | None = field(default=None, compare=False, repr=False)  # "step" or "predict". Both are stepped
+    loops: str | None = field(default=None, compare=False, repr=False)  # "step" or "predict"
     datasets = ("loans",)
 
     def submission(self) -> tuple[str, dict]:

@@ -1,4 +1,4 @@
-"""Long descents on 17 sites. A job may still ask for them to be predicted, and they are stepped all the same."""
+"""Long descents on 17 sites, stepped and run ahead."""
 
 import pytest
 
@@ -23,7 +23,7 @@ write(sums, "sums")
 @pytest.mark.parametrize("name, momentum", [("logistic-descent", 0), ("logistic-momentum", 0.9)])
 def test_each_of_300_iterations_is_released_by_the_sites(consortium, book, name, momentum):
     args = LOGISTIC | {"iterations": 300, "step": 0.05} | ({"L": "losses"} if momentum else {})
-    outcome = consortium.run(example(name), args, force={"loops": "predict"})
+    outcome = consortium.run(example(name), args, force={"loops": "step"})
 
     beta, losses = references.descend(with_ones(dense(book)), book["defaults"], 300, 0.05, 0.001, momentum, nesterov=True)
     expect.matches(outcome, beta=beta, **({"losses": losses} if momentum else {}))
@@ -31,6 +31,22 @@ def test_each_of_300_iterations_is_released_by_the_sites(consortium, book, name,
 
     lines = [line for line in consortium.boundary_log("lender-14") if line.get("job") == outcome.job["id"]]
     assert sum(line["kind"] == "aggregate" for line in lines) >= 300
+    assert {(line["attempt"], line["version"]) for line in lines} == {(1, outcome.job["versions"]["lender-14"])}
+
+
+@pytest.mark.parametrize("name, momentum", [("logistic-descent", 0), ("logistic-momentum", 0.9)])
+def test_300_iterations_run_ahead_in_a_few_round_trips(consortium, book, name, momentum):
+    args = LOGISTIC | {"iterations": 300, "step": 0.05} | ({"L": "losses"} if momentum else {})
+    outcome = consortium.run(example(name), args)
+
+    design = with_ones(dense(book))
+    beta, losses = references.descend(design, book["defaults"], 300, 0.05, 0.001, momentum, nesterov=True)
+    expect.matches(outcome, beta=beta, **({"losses": losses} if momentum else {}))
+    assert outcome.stats["predicted_iterations"] == 300
+    assert outcome.stats["round_trips"] <= 15
+
+    lines = [line for line in consortium.boundary_log("lender-14") if line.get("job") == outcome.job["id"]]
+    assert max(line["cells"] for line in lines if line["kind"] == "aggregate") >= 300 * design.shape[1]
     assert {(line["attempt"], line["version"]) for line in lines} == {(1, outcome.job["versions"]["lender-14"])}
 
 

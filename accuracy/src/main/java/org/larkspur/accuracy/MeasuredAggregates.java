@@ -1,8 +1,10 @@
 package org.larkspur.accuracy;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
@@ -44,5 +46,11 @@ public final class MeasuredAggregates {
     /** Asks the sites whether any row has met a jump or a clamp within the ranges of that replay. */
     public boolean areConfirmed(MeasuredRanges replayed) throws InterruptedException {
         return verification.confirms(replayed);
+    }
+
+    /** Asks them whether each aggregate stays within its claim, wherever in their ranges its central values lie. */
+    public boolean areConfirmed(ClaimedRanges claims) throws InterruptedException {
+        return !claims.mayHaveLostARange()
+                && verification.refusedAmong(claims).filter(Set::isEmpty).isPresent();
     }
 }

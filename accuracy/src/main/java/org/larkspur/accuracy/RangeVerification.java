@@ -250,18 +250,11 @@ final class RangeVerification {
                 LarkspurException _ = ifRounding(failure);
                 return Optional.empty();
             }
-            List<WantedCheck> wanted = result.isPresent() ? claims.wanted() : List.of();
-            Map<Lineage, Reply> replies = ask(wanted);
-            Set<Lineage> failed = new HashSet<>();
-            for (WantedCheck one : wanted) {
-                Reply reply = replies.get(one.check().lineage());
-                if (findingOf(reply) == Finding.UNKNOWN) {
-                    return Optional.empty();
-                } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
-                        && claims.agrees(one.check(), cells))) {
-                    failed.add(one.check().fragment().lineage());
-                }
+            Optional<Set<Lineage>> refused = result.isPresent() ? refusedAmong(claims) : Optional.empty();
+            if (refused.isEmpty()) {
+                return Optional.empty();
             }
+            Set<Lineage> failed = refused.get();
             if (failed.isEmpty()) {
                 return result.map(finished -> new AccuracyVerdict.Vouched(finished, claims.errors()));
             }
@@ -271,6 +264,22 @@ final class RangeVerification {
             }
         }
         return Optional.empty();
+    }
+
+    /** The aggregates whose claims the sites do not confirm. Empty if they could not be asked of one. */
+    Optional<Set<Lineage>> refusedAmong(ClaimedRanges claims) throws InterruptedException {
+        Map<Lineage, Reply> replies = ask(claims.wanted());
+        Set<Lineage> failed = new HashSet<>();
+        for (WantedCheck one : claims.wanted()) {
+            Reply reply = replies.get(one.check().lineage());
+            if (findingOf(reply) == Finding.UNKNOWN) {
+                return Optional.empty();
+            } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
+                    && claims.agrees(one.check(), cells))) {
+                failed.add(one.check().fragment().lineage());
+            }
+        }
+        return Optional.of(failed);
     }
 
     private static LarkspurException ifRounding(LarkspurException failure) {

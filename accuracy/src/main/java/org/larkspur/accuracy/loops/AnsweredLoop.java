@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.proof.ProvenRanges;
@@ -21,10 +22,7 @@ import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
 import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
-import org.larkspur.language.Rounding;
-import org.larkspur.planner.Plan;
 import org.larkspur.planner.PlannedRun;
-import org.larkspur.planner.Planner;
 import org.larkspur.planner.loops.LogisticAggregate;
 import org.larkspur.planner.loops.LogisticReader;
 import org.larkspur.planner.loops.ScoreFold;
@@ -42,6 +40,7 @@ final class AnsweredLoop implements Execution {
     private BiConsumer<Demand, LogisticAggregate> listener = (_, _) -> {};
     private Predicate<Demand> isMadeUp = _ -> false;
     private final SplittableRandom random = new SplittableRandom(0);
+    private Predicate<Demand> settles = _ -> false;
     private int madeUp;
     private int lastPoint = Integer.MAX_VALUE;
     private Execution execution;
@@ -58,6 +57,12 @@ final class AnsweredLoop implements Execution {
     /** The listener hears of each gradient and loss before it is answered. */
     AnsweredLoop telling(BiConsumer<Demand, LogisticAggregate> newListener) {
         listener = newListener;
+        return this;
+    }
+
+    /** Whichever of the other aggregates this settles is not demanded. */
+    AnsweredLoop settling(Predicate<Demand> settler) {
+        settles = settler;
         return this;
     }
 
@@ -99,7 +104,7 @@ final class AnsweredLoop implements Execution {
                     answer(demand, asked.get());
                 } else if (isMadeUp.test(demand)) {
                     makeUp(demand);
-                } else {
+                } else if (!settles.test(demand)) {
                     others.add(demand);
                 }
             }
@@ -136,8 +141,8 @@ final class AnsweredLoop implements Execution {
     }
 
     /** Runs to the end, with the other aggregates answered by the plan. */
-    Progress.Finished finish(Planner planner, Plan plan, ReplySource source) {
-        PlannedRun planned = planner.start(plan, Rounding.NONE, this);
+    Progress.Finished finish(Function<Execution, PlannedRun> plan, ReplySource source) {
+        PlannedRun planned = plan.apply(this);
         for (int rounds = 0; !planned.questions().isEmpty(); rounds++) {
             Unproved.unless(rounds < MOST_OTHER_ROUNDS, MANY_TRIPS);
             Unproved.unless(
@@ -148,18 +153,11 @@ final class AnsweredLoop implements Execution {
     }
 
     /** Runs to the end with no round trip. */
-    Progress.Finished finish(Predicate<Demand> settles) {
-        while (true) {
-            switch (advance()) {
-                case Progress.Finished finished -> {
-                    return finished;
-                }
-                case Progress.Waiting(List<Demand> demands) ->
-                    Unproved.unless(
-                            demands.stream().allMatch(settles),
-                            "its values decide what else the script asks of the sites");
-            }
+    Progress.Finished finish() {
+        if (advance() instanceof Progress.Finished finished) {
+            return finished;
         }
+        throw new Unproved("its values decide what else the script asks of the sites");
     }
 
     /** No value is kept at the sites, since the few other aggregates would not pay for that. */

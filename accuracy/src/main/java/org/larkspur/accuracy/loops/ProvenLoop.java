@@ -11,20 +11,16 @@ import org.larkspur.accuracy.proof.Curvature;
 import org.larkspur.accuracy.proof.DescentBound;
 import org.larkspur.accuracy.proof.EvaluatedPath;
 import org.larkspur.accuracy.proof.Norms;
-import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Recognition;
 import org.larkspur.accuracy.proof.Unproved;
-import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.kernels.guess.PathGuesser;
 import org.larkspur.kernels.guess.Skeleton;
-import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.value.MemoryAccount;
-import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.loops.LoopPolicy;
@@ -41,7 +37,7 @@ public final class ProvenLoop {
     private static final double WIDEST_TOLERANCE = 1e-9;
 
     private static final double TIGHTEST_SKELETON = 0x1p-49;
-    private static final String OTHERS_IN_DOUBT = "rounding may decide one of the script's other aggregates";
+    private static final int WIDENING_BY_CELLS = 64;
     private static final int COPIES_OF_A_PATH = 16;
 
     private final Planner planner;
@@ -64,22 +60,6 @@ public final class ProvenLoop {
         record GivenUp(String reason) implements Outcome {}
     }
 
-    /**
-     * A run under the proof.
-     *
-     * @param toPrint its replies, if its printed lines may have made-up values, which no output rests on
-     */
-    private record Replay(
-            Progress.Finished result,
-            List<Double> errors,
-            MeasuredRanges ranges,
-            int turns,
-            Optional<LoopReplies> toPrint) {
-        double widest() {
-            return errors.stream().reduce(0.0, Math::max);
-        }
-    }
-
     private ProvenLoop(Planner planner, Plan plan, ReplySource source, double tolerance) throws InterruptedException {
         this.planner = planner;
         this.plan = plan;
@@ -88,7 +68,7 @@ public final class ProvenLoop {
         this.traced = TracedLoop.of(planner, plan, source);
         this.others = MeasuredAggregates.of(
                         rounding -> planner.start(plan, rounding, traced.beside(rounding)), source, tolerance)
-                .orElseThrow(() -> new Unproved(OTHERS_IN_DOUBT));
+                .orElseThrow(() -> new Unproved(ProvenRun.OTHERS_IN_DOUBT));
         this.sites = new LoopSites(traced.questions(), source);
         long width = traced.start().rows();
         MemoryAccount.current()
@@ -147,19 +127,24 @@ public final class ProvenLoop {
                 },
                 survey.moments(),
                 start.values(),
-                SHARE_OF_ROOM * Math.min(tolerance, WIDEST_TOLERANCE));
+                SHARE_OF_ROOM * roomWithin(tolerance));
         guesser.learn(start.transpose(), Matrix.row(stepped.gradient(0, start)));
         GuessedReplies rough = guessing(guesser::gradient);
-        double forecast = replay(rough).widest();
+        double forecast = under(rough).widest();
         Unproved.unless(forecast <= tolerance, "rounding alone would leave its proof too wide");
         if (policy == LoopPolicy.PREDICT && settles(guesser)) {
-            return ahead(guesser, Math.min(tolerance - forecast, WIDEST_TOLERANCE));
+            return ahead(guesser, roomWithin(tolerance - forecast));
         }
         AskedPoints asked = rehearse(stepped);
         if (steadyRatio() > 0) {
             stepped.takeSlopesFrom(evaluate(asked, WIDEST_TOLERANCE));
         }
-        return new Outcome.Proven(verdictOf(replay(stepped)), 0, 0, 0);
+        return new Outcome.Proven(under(stepped).verdict(tolerance), 0, 0, 0);
+    }
+
+    /** A site bounds a score by a range for each coefficient, which is far wider than their ball. */
+    private double roomWithin(double error) {
+        return Math.min(error, WIDEST_TOLERANCE) / (traced.writesScores() ? WIDENING_BY_CELLS : 1);
     }
 
     private boolean settles(PathGuesser guesser) {
@@ -175,16 +160,16 @@ public final class ProvenLoop {
     private Outcome ahead(PathGuesser guesser, double room) throws InterruptedException {
         AskedPoints asked = rehearse(guessing(guesser::gradient));
         SitePath path = evaluate(asked, room);
-        Replay replay = replay(path);
+        ProvenRun replay = under(path);
         if (!(replay.widest() <= tolerance)) {
             Matrix points = asked.rows(asked.turns());
             double[] gradients = asked.turns().stream()
                     .flatMapToDouble(turn -> Arrays.stream(path.gradient(turn)))
                     .toArray();
             guesser.learn(points, new Matrix(points.rows(), points.cols(), gradients));
-            replay = replay(evaluate(rehearse(guessing(guesser::gradient)), 0));
+            replay = under(evaluate(rehearse(guessing(guesser::gradient)), 0));
         }
-        return new Outcome.Proven(verdictOf(replay), passes, evaluations, replay.turns);
+        return new Outcome.Proven(replay.verdict(tolerance), passes, evaluations, replay.turns());
     }
 
     /** @param room the relative error that the coefficients can still afford */
@@ -221,39 +206,22 @@ public final class ProvenLoop {
     private AskedPoints rehearse(LoopReplies replies) {
         AnsweredLoop run =
                 new AnsweredLoop(replies).makingUp(traced::restsOnLoop).running(planner.startUnplanned(Rounding.NONE));
-        run.finish(others::settle);
+        run.settling(others::settle).finish();
         return run.points();
     }
 
-    private AccuracyVerdict.Vouched verdictOf(Replay replay) throws InterruptedException {
-        Unproved.unless(replay.widest() <= tolerance, "its proof is too wide for an output or a branch");
-        Unproved.unless(others.areConfirmed(replay.ranges), OTHERS_IN_DOUBT);
-        List<String> printed = replay.toPrint
-                .map(replies -> new AnsweredLoop(replies)
-                        .running(planner.startUnplanned(Rounding.NONE))
-                        .finish(planner, plan, source))
-                .orElse(replay.result)
-                .printed();
-        return new AccuracyVerdict.Vouched(new Progress.Finished(replay.result.outputs(), printed), replay.errors);
-    }
-
-    /** A branch that the ranges leave open makes every error infinite. */
-    private <P extends LoopReplies & EvaluatedPath> Replay replay(P path) {
-        ModelQuestions questions = traced.questions();
-        DescentBound bound = new DescentBound(traced.recognition(), survey.curvature(), path, questions.mostScore());
-        MeasuredRanges measured = others.ranges();
-        AnsweredLoop run = new AnsweredLoop(path);
-        ProvenRanges ranges = new ProvenRanges(bound, Optional.of(measured), run::find);
-        Progress.Finished result = run.telling((_, asked) ->
-                        Unproved.unless(questions.covers(asked), "its values decide what it asks of the sites"))
-                .makingUp(demand -> ranges.restsOnLoop(demand.fragment()))
-                .running(planner.startUnplanned(ranges))
-                .finish(others::settle);
-        return new Replay(
-                result,
-                run.forks().isEmpty() ? ranges.errors() : List.of(Double.POSITIVE_INFINITY),
-                measured,
-                bound.turns(),
-                run.madeUp() > 0 ? Optional.of(path) : Optional.empty());
+    private <P extends LoopReplies & EvaluatedPath> ProvenRun under(P path) {
+        return new ProvenRun(
+                planner,
+                plan,
+                source,
+                traced,
+                others,
+                path,
+                () -> new DescentBound(
+                        traced.recognition(),
+                        survey.curvature(),
+                        path,
+                        traced.questions().mostScore()));
     }
 }

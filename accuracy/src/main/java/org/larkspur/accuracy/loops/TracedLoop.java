@@ -24,11 +24,12 @@ final class TracedLoop {
     private final Planner planner;
     private final Recognition recognition = new Recognition();
     private final AnsweredLoop run = new AnsweredLoop(GuessedReplies.madeUp());
-    private final ProvenRanges ranges = new ProvenRanges(recognition, Optional.empty(), run::find);
+    private final ProvenRanges ranges = new ProvenRanges(recognition, Optional.empty(), Optional.empty(), run::find);
     private ModelQuestions questions;
     private final Set<CallSite> restingOnLoop = new HashSet<>();
     private final Set<CallSite> apartFromLoop = new HashSet<>();
     private int pointsBesideOthers;
+    private boolean writesScores;
 
     private TracedLoop(Planner planner) {
         this.planner = planner;
@@ -38,14 +39,14 @@ final class TracedLoop {
     /** With the true values of the aggregates that do not rest on the loop. */
     static TracedLoop of(Planner planner, Plan plan, ReplySource source) {
         TracedLoop loop = new TracedLoop(planner);
-        loop.run.makingUp(loop::sorts).finish(planner, plan, source);
+        loop.run.makingUp(loop::sorts).finish(script -> planner.start(plan, Rounding.NONE, script), source);
         return loop.complete();
     }
 
     /** With made-up values for those too, so that no site is asked. */
     static TracedLoop rehearsed(Planner planner) {
         TracedLoop loop = new TracedLoop(planner);
-        loop.run.makingUp(_ -> true).finish(_ -> false);
+        loop.run.makingUp(_ -> true).finish();
         return loop.complete();
     }
 
@@ -73,14 +74,17 @@ final class TracedLoop {
     }
 
     private TracedLoop complete() {
-        Unproved.unless(
-                ranges.errors().stream().allMatch(Double::isFinite) || run.madeUp() == 0,
-                "an output rests on rows that are scored with its coefficients, other than by their gradient and loss");
+        writesScores = run.madeUp() > 0 && !ranges.errors().stream().allMatch(Double::isFinite);
         Unproved.unless(
                 Collections.disjoint(restingOnLoop, apartFromLoop),
                 "one aggregate is taken both with and without its coefficients");
         Recurrence _ = recognition.recurrence();
         return this;
+    }
+
+    /** Whether an output rests on an aggregate of the loop's values, other than a gradient or a loss. */
+    boolean writesScores() {
+        return writesScores;
     }
 
     Recognition recognition() {

@@ -22,6 +22,7 @@ import org.larkspur.planner.loops.LogisticModel;
 public final class ProvenRanges implements RangeObserver, Rounding {
     private final LoopErrors turns;
     private final Optional<RangeObserver> others;
+    private final Optional<RangeObserver> scored;
     private final Function<Fragment, Optional<Asked>> loop;
     private final SentValues sent = new SentValues();
     private final RowErrors rows = new RowErrors(sent);
@@ -36,11 +37,17 @@ public final class ProvenRanges implements RangeObserver, Rounding {
 
     /**
      * @param others gives the ranges of the aggregates beside the loop. Without it they are exact
+     * @param scored gives those of the aggregates that rest on the loop's values. Without it they may be anything
      * @param loop tells the loop's aggregates from those
      */
-    public ProvenRanges(LoopErrors turns, Optional<RangeObserver> others, Function<Fragment, Optional<Asked>> loop) {
+    public ProvenRanges(
+            LoopErrors turns,
+            Optional<RangeObserver> others,
+            Optional<RangeObserver> scored,
+            Function<Fragment, Optional<Asked>> loop) {
         this.turns = turns;
         this.others = others;
+        this.scored = scored;
         this.loop = loop;
         this.values = new LoopValues(turns, sent);
     }
@@ -51,7 +58,6 @@ public final class ProvenRanges implements RangeObserver, Rounding {
         return errors;
     }
 
-    /** Such an aggregate stands for anything, unless it is a gradient or a loss. So it can be printed, but not written. */
     public boolean restsOnLoop(Fragment aggregate) {
         return sent.restsOnLoop(aggregate);
     }
@@ -64,6 +70,7 @@ public final class ProvenRanges implements RangeObserver, Rounding {
     @Override
     public void broadcasts(RangedMatrix value, Optional<Matrix> samples) {
         sent.add(value, values.restsOnLoop(value));
+        scored.ifPresent(observer -> observer.broadcasts(value, samples));
         if (!values.restsOnLoop(value)) {
             values.broadcasts(value);
             others.ifPresent(observer -> observer.broadcasts(value, samples));
@@ -79,7 +86,9 @@ public final class ProvenRanges implements RangeObserver, Rounding {
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         return loop.apply(aggregate).map(asked -> ofLoop(asked, answer)).orElseGet(() -> {
             if (restsOnLoop(aggregate)) {
-                return values.unbounded(answer);
+                return scored.map(observer -> observer.aggregate(aggregate, answer, place))
+                        .map(ranges -> values.note(ranges, Norms.ofRanges(ranges)))
+                        .orElseGet(() -> values.unbounded(answer));
             }
             return others.map(observer -> observer.aggregate(aggregate, answer, place))
                     .orElseGet(() -> RangedMatrix.exact(answer));

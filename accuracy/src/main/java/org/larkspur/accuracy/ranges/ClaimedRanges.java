@@ -44,6 +44,7 @@ public final class ClaimedRanges implements RangeObserver {
     private final AggregateHistory history;
     private final double tolerance;
     private final Map<Lineage, Integer> levels;
+    private final double leastShare;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
     private final List<Double> errors = new ArrayList<>();
@@ -55,6 +56,16 @@ public final class ClaimedRanges implements RangeObserver {
 
     /** @param levels of the aggregates whose claims the sites have refused */
     public ClaimedRanges(AggregateHistory history, double tolerance, Map<Lineage, Integer> levels) {
+        this(history, tolerance, levels, 0);
+    }
+
+    /** For a caller that judges the outputs itself, and will make no second claim. */
+    public static ClaimedRanges ofShare(AggregateHistory history, double share) {
+        return new ClaimedRanges(history, 0, Map.of(), share);
+    }
+
+    private ClaimedRanges(AggregateHistory history, double tolerance, Map<Lineage, Integer> levels, double leastShare) {
+        this.leastShare = leastShare;
         this.history = history;
         this.tolerance = tolerance;
         this.levels = levels;
@@ -62,6 +73,10 @@ public final class ClaimedRanges implements RangeObserver {
 
     public List<WantedCheck> wanted() {
         return List.copyOf(wanted.values());
+    }
+
+    public boolean mayHaveLostARange() {
+        return hasLookalikes || broadcasts.hasGuessed();
     }
 
     /** A bound for each output. */
@@ -138,9 +153,9 @@ public final class ClaimedRanges implements RangeObserver {
     }
 
     /** A sum that has cancelled has no digits to go by. The perturbed runs tell its scale, unless they have gone astray. */
-    private static double claimOf(double size, double moved, int level) {
+    private double claimOf(double size, double moved, int level) {
         if (level < 2) {
-            return RangeCheck.addsExactly(size) ? 0 : SHARES[level] * size;
+            return RangeCheck.addsExactly(size) ? 0 : Math.max(leastShare, SHARES[level]) * size;
         }
         return Math.max(SHARES[level] * size, Double.isFinite(WIDE_PLACES * moved) ? WIDE_PLACES * moved : 0);
     }
@@ -150,8 +165,7 @@ public final class ClaimedRanges implements RangeObserver {
         double radius = SolverRanges.norm(value.radii(value.full()).values());
         double error =
                 radius == 0 ? 0 : radius / SolverRanges.norm(value.value().values());
-        if (hasLookalikes
-                || broadcasts.hasGuessed()
+        if (mayHaveLostARange()
                 || !(error <= tolerance)
                 || !Arrays.stream(value.value().values()).allMatch(Double::isFinite)) {
             throw unproved();

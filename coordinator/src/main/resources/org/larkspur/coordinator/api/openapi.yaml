@@ -282,7 +282,7 @@ components:
               force:
                 description: >-
                   Alternatives that the planner must take, by the name of the choice.
-                  `loops` takes `step` or `predict`, and the loop is stepped either way.
+                  `loops` takes `step` or `predict`, which runs a logistic descent ahead wherever that can be proven.
                 type: [object, "null"]
                 maxProperties: 256
                 propertyNames: {maxLength: 256}
@@ -410,13 +410,13 @@ components:
           properties:
             predicted_iterations:
               type: integer
-              description: Zero, unless the job ran under a release that predicted loops.
+              description: The iterations of a loop that ran ahead. Zero until the job has completed.
             prediction_passes:
               type: integer
-              description: Zero, unless the job ran under a release that predicted loops.
+              description: The passes that such a loop took.
             prediction_evaluations:
               type: integer
-              description: Zero, unless the job ran under a release that predicted loops.
+              description: The points that the sites evaluated in those passes.
           additionalProperties: {type: integer}
         error: {$ref: "#/components/schemas/Error"}
         script: {type: string}

@@ -17,6 +17,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 

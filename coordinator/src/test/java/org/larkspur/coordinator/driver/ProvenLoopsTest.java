@@ -104,7 +104,7 @@ class ProvenLoopsTest {
                 "B = B - 0.2 * (G - 0.001 * B) | a fixed ridge",
                 "B = B - 0.2 * G; if (i == 150) { B = B / 2 } | a fixed ridge",
                 "B = B + 0.001 * G | a gradient step",
-                "B = B - 0.2 * G; if (i == 200) { losses[i, 1] = mean(sigmoid(X %*% B)) } | scored with",
+                "B = B - 0.2 * G; losses[i, 1] = mean(sigmoid(X %*% B)) | many other round trips",
                 "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B + as.scalar(B[1, 1])) - y) / n | same rows and columns",
                 "B = B - 0.1 * t(X) %*% tanh(X %*% B - amount) / n | logistic descent",
             })
@@ -114,6 +114,21 @@ class ProvenLoopsTest {
         assertThat(consortium.received.get(MemoryConsortium.lender(0)))
                 .noneMatch(Fragment.LogisticPath.class::isInstance);
         assertThat(explain(loop(step)).text()).contains("is stepped, since", reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mean((z > 0) == y)",
+                "mean(sigmoid(z))",
+                "mean((sigmoid(z) - y) ^ 2)",
+                "table(y + 1, (sigmoid(z) > 0.3) + 1, 2, 2)",
+                "sum(sigmoid(z) * weight * m) / sum(weight * m)"
+            })
+    void theSitesConfirmWhatIsWrittenOfTheScores(String measure) throws InterruptedException {
+        String script = loop(DESCENT) + "; z = X %*% B[1:8, ]; B = " + measure;
+        assertThat(withinItsBound(script, Scripts.PREDICTED).prediction().iterations())
+                .isEqualTo(200);
     }
 
     @Test

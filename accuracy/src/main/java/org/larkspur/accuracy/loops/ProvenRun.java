@@ -1,0 +1,115 @@
+package org.larkspur.accuracy.loops;
+
+import java.util.Optional;
+import java.util.function.DoublePredicate;
+import java.util.function.Supplier;
+import org.larkspur.accuracy.AccuracyVerdict;
+import org.larkspur.accuracy.MeasuredAggregates;
+import org.larkspur.accuracy.ReplySource;
+import org.larkspur.accuracy.proof.DescentBound;
+import org.larkspur.accuracy.proof.ProvenRanges;
+import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.ClaimedRanges;
+import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.language.Demand;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.Plan;
+import org.larkspur.planner.Planner;
+
+/** A script on one path's replies, with a radius beside each value. No site is asked until its {@link #verdict} is wanted. */
+final class ProvenRun {
+    private static final String TOO_WIDE = "its proof is too wide for an output or a branch";
+    static final String OTHERS_IN_DOUBT = "rounding may decide one of the script's other aggregates";
+
+    private final Planner planner;
+    private final Plan plan;
+    private final ReplySource source;
+    private final TracedLoop traced;
+    private final MeasuredAggregates others;
+    private final LoopReplies replies;
+    private final Supplier<DescentBound> bounds;
+    private final Replay first;
+
+    /** One run from the first line. */
+    private final class Replay {
+        final DescentBound bound = bounds.get();
+        final MeasuredRanges measured = others.ranges();
+        final AnsweredLoop run = new AnsweredLoop(replies);
+        final ProvenRanges ranges;
+        Progress.Finished result;
+
+        Replay(Optional<RangeObserver> scored) {
+            ranges = new ProvenRanges(bound, Optional.of(measured), scored, run::find);
+            run.telling((_, asked) -> Unproved.unless(
+                            traced.questions().covers(asked), "its values decide what it asks of the sites"))
+                    .settling(this::settlesIfApartFromLoop)
+                    .running(planner.startUnplanned(ranges));
+        }
+
+        private boolean settlesIfApartFromLoop(Demand demand) {
+            boolean apart = !ranges.restsOnLoop(demand.fragment());
+            Unproved.unless(!apart || others.settle(demand), OTHERS_IN_DOUBT);
+            return apart;
+        }
+
+        double widest(DoublePredicate counted) {
+            return run.forks().isEmpty()
+                    ? ranges.errors().stream()
+                            .mapToDouble(Double::doubleValue)
+                            .filter(counted)
+                            .reduce(0, Math::max)
+                    : Double.POSITIVE_INFINITY;
+        }
+    }
+
+    ProvenRun(
+            Planner planner,
+            Plan plan,
+            ReplySource source,
+            TracedLoop traced,
+            MeasuredAggregates others,
+            LoopReplies replies,
+            Supplier<DescentBound> bounds) {
+        this.planner = planner;
+        this.plan = plan;
+        this.source = source;
+        this.traced = traced;
+        this.others = others;
+        this.replies = replies;
+        this.bounds = bounds;
+        this.first = new Replay(Optional.empty());
+        first.result = first.run
+                .makingUp(demand -> first.ranges.restsOnLoop(demand.fragment()))
+                .finish();
+    }
+
+    int turns() {
+        return first.bound.turns();
+    }
+
+    /** The widest error of an output, but for those that wait for the sites to score their rows. An open branch makes it infinite. */
+    double widest() {
+        return first.widest(error -> Double.isFinite(error) || !traced.writesScores());
+    }
+
+    AccuracyVerdict.Vouched verdict(double tolerance) throws InterruptedException {
+        Unproved.unless(widest() <= tolerance, TOO_WIDE);
+        Replay last = first.run.madeUp() == 0 ? first : withTrueScores(tolerance);
+        Unproved.unless(last.widest(_ -> true) <= tolerance, TOO_WIDE);
+        Unproved.unless(others.areConfirmed(last.measured), OTHERS_IN_DOUBT);
+        return new AccuracyVerdict.Vouched(last.result, last.ranges.errors());
+    }
+
+    private Replay withTrueScores(double tolerance) throws InterruptedException {
+        AggregateHistory scores = new AggregateHistory();
+        ClaimedRanges claims = ClaimedRanges.ofShare(scores, tolerance / 2);
+        Replay replay = new Replay(traced.writesScores() ? Optional.of(claims) : Optional.empty());
+        replay.result = replay.run.finish(
+                script -> planner.start(plan, Rounding.NONE, script).through(scores.ofOwnRun()), source);
+        Unproved.unless(others.areConfirmed(claims), "its proof is too wide for an aggregate of its scores");
+        return replay;
+    }
+}
