@@ -9,6 +9,7 @@ import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Recognition;
 import org.larkspur.accuracy.proof.Recurrence;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
@@ -17,7 +18,6 @@ import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.loops.LogisticAggregate;
-import org.larkspur.planner.physical.CallSite;
 
 /** What one run of a script on made-up gradients shows of its descent, before the sites have done any work for that. */
 final class TracedLoop {
@@ -26,8 +26,8 @@ final class TracedLoop {
     private final AnsweredLoop run = new AnsweredLoop(GuessedReplies.madeUp());
     private final ProvenRanges ranges = new ProvenRanges(recognition, Optional.empty(), Optional.empty(), run::find);
     private ModelQuestions questions;
-    private final Set<CallSite> restingOnLoop = new HashSet<>();
-    private final Set<CallSite> apartFromLoop = new HashSet<>();
+    private final Set<AggregateHistory.Kind> restingOnLoop = new HashSet<>();
+    private final Set<AggregateHistory.Kind> apartFromLoop = new HashSet<>();
     private int pointsBesideOthers;
     private boolean writesScores;
 
@@ -46,23 +46,28 @@ final class TracedLoop {
     /** With made-up values for those too, so that no site is asked. */
     static TracedLoop rehearsed(Planner planner) {
         TracedLoop loop = new TracedLoop(planner);
-        loop.run.makingUp(_ -> true).finish();
+        loop.run
+                .makingUp(demand -> {
+                    boolean _ = loop.sorts(demand);
+                    return true;
+                })
+                .finish();
         return loop.complete();
     }
 
     /** For the runs that carry no ranges, and so go by where the script asks. */
     boolean restsOnLoop(Demand demand) {
-        return restingOnLoop.contains(CallSite.of(demand.line(), demand.fragment()));
+        return restingOnLoop.contains(AggregateHistory.Kind.of(demand.line(), demand.fragment()));
     }
 
     /** Returns whether it rests on the loop. */
     private boolean sorts(Demand demand) {
         if (ranges.restsOnLoop(demand.fragment())) {
-            restingOnLoop.add(CallSite.of(demand.line(), demand.fragment()));
+            restingOnLoop.add(AggregateHistory.Kind.of(demand.line(), demand.fragment()));
             Unproved.unless(run.madeUp() < AnsweredLoop.MOST_OTHER_ROUNDS / 2, AnsweredLoop.MANY_TRIPS);
             return true;
         }
-        apartFromLoop.add(CallSite.of(demand.line(), demand.fragment()));
+        apartFromLoop.add(AggregateHistory.Kind.of(demand.line(), demand.fragment()));
         pointsBesideOthers = run.points().count();
         return false;
     }

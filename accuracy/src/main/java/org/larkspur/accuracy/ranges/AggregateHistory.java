@@ -45,8 +45,8 @@ public final class AggregateHistory {
     private record Early(int turn, Matrix answer, double amplification) {}
 
     /** What the same aggregate has in common in all runs, and in all turns of a loop. */
-    record Kind(int line, int rows, int cols, int steps) {
-        static Kind of(int line, Fragment aggregate) {
+    public record Kind(int line, int rows, int cols, int steps) {
+        public static Kind of(int line, Fragment aggregate) {
             int steps = 31 * stepsOf(aggregate.operands(), DEPTH_COMPARED)
                     + aggregate.cohort().filters().size();
             int direction = aggregate instanceof Fragment.Extremes extremes ? (extremes.greatest() ? 1 : 2) : 0;

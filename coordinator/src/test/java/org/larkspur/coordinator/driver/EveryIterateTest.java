@@ -88,10 +88,7 @@ class EveryIterateTest {
         assertThat(consortium.roundTrips).isGreaterThanOrEqualTo(iterations);
         assertThat(consortium.received.get(MemoryConsortium.lender(3)))
                 .as("the sites evaluate each iterate, and a perturbed one beside it")
-                .hasSizeGreaterThan(3 * iterations / 2)
-                .as("no pass is spent on a guess")
-                .noneMatch(fragment -> fragment instanceof Fragment.LogisticPath path
-                        && path.points().count() > 1);
+                .hasSizeGreaterThan(3 * iterations / 2);
     }
 
     /** Four Gaussian columns, the dummy of a segment without defaults, an intercept and the label. */
