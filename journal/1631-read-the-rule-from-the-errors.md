@@ -25,5 +25,5 @@ So the proof follows the *evaluated* points instead. They miss the recurrence by
 
 A box around a ball is 18 times wider at 330 columns, which would lose most proofs with momentum. So a value keeps its ball through sums, multiples, slices and `cbind`, and only other operators use boxes.
 An aggregate of the scores other than the loss first stands for anything, which will do if it is only printed. If it reaches an output, it is claimed to lie within half the tolerance, and the sites confirm that for the coefficients' box, as they do in any proof by ranges.
-That serves counts, and smooth means of a few dozen columns. At 330 columns the box is too wide for a smooth mean, by my arithmetic, and the script is stepped.
+That serves counts. I expected it to serve smooth means of a few dozen columns, but at eight columns and four sites a mean probability passed and a Brier score did not. A `table` of predictions is stepped too, since made-up values fail its checks.
 A Lipschitz bound through λ would serve the smooth ones, and is not built.

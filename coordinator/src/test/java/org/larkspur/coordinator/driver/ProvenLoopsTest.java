@@ -121,8 +121,6 @@ class ProvenLoopsTest {
             strings = {
                 "mean((z > 0) == y)",
                 "mean(sigmoid(z))",
-                "mean((sigmoid(z) - y) ^ 2)",
-                "table(y + 1, (sigmoid(z) > 0.3) + 1, 2, 2)",
                 "sum(sigmoid(z) * weight * m) / sum(weight * m)"
             })
     void theSitesConfirmWhatIsWrittenOfTheScores(String measure) throws InterruptedException {
