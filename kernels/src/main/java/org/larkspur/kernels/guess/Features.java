@@ -14,10 +14,14 @@ final class Features {
     static final int COUNT = 1024;
 
     /** The made-up rows are wider than the real ones, since the tails are what a normal distribution misses most. */
-    private static final double STRETCH = 1.5;
+    private static final double STRETCH = 2.2;
+
+    /** The spread of their own offsets, which tell them apart even if the real rows hardly differ. */
+    private static final double OFFSET = 0.4;
 
     private final double[] weights;
     private final int[] columns;
+    private final double[] offsets = new double[COUNT];
 
     Features(int width) {
         Random random = new Random(1); // its algorithm is the same in every release of Java
@@ -33,6 +37,7 @@ final class Features {
             weights[i] = random.nextGaussian();
             squares[columns[i]] += weights[i] * weights[i];
         }
+        Arrays.setAll(offsets, _ -> OFFSET * random.nextGaussian());
         Arrays.setAll(weights, i -> STRETCH * weights[i] / Math.sqrt(squares[columns[i]]));
     }
 
@@ -45,7 +50,7 @@ final class Features {
         hadamard(features);
         // Shaped like the sigmoid, and singular at the same complex scores, but it vectorizes with exact rounding.
         for (int i = 0; i < COUNT; i++) {
-            double score = meanScore + features[i];
+            double score = meanScore + offsets[i] + features[i];
             features[i] = score / Math.sqrt(COUNT * (Math.PI * Math.PI + score * score));
         }
     }

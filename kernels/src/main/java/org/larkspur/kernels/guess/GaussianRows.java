@@ -1,6 +1,7 @@
 package org.larkspur.kernels.guess;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
@@ -17,11 +18,16 @@ final class GaussianRows {
 
     private static final int POINTS = 22;
     private static final double[] DENSITIES = IntStream.rangeClosed(-POINTS, POINTS)
-            .mapToDouble(i -> STEP * StrictMath.exp(-STEP * STEP * i * i / 2) / Math.sqrt(2 * Math.PI))
+            .mapToDouble(i -> StrictMath.exp(-STEP * STEP * i * i / 2))
             .toArray();
+
+    static {
+        Vectors.scale(DENSITIES, 1 / Arrays.stream(DENSITIES).sum());
+    }
 
     private final double weight;
     private final double[] mean;
+    private final double[] deviations;
 
     /** The rows of L, each up to the diagonal. */
     private final double[][] factor;
@@ -31,13 +37,12 @@ final class GaussianRows {
         mean = Arrays.stream(moments.mean())
                 .map(cell -> Double.isFinite(cell) ? cell : 0)
                 .toArray();
-        factor = new double[mean.length][];
-        double[] deviations = deviations(moments.covariance());
-        for (double shrinkage : SHRINKAGES) {
-            if (factorCorrelations(moments.covariance(), deviations, 1 - shrinkage)) {
-                break;
-            }
-        }
+        deviations = deviations(moments.covariance());
+        factor = Arrays.stream(SHRINKAGES)
+                .mapToObj(shrinkage -> factorCorrelations(moments.covariance(), shrinkage))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseThrow();
         for (int col = 0; col < mean.length; col++) {
             Vectors.scale(factor[col], deviations[col]);
         }
@@ -52,8 +57,11 @@ final class GaussianRows {
         return Vectors.dot(mean, point);
     }
 
-    /** The gradient at a point with that {@link #score}, if every label is 0. */
-    double[] gradient(double meanScore, double[] loadings) {
+    /**
+     * The gradient at a point with that {@link #score}, if every label is 0. Also fills {@code shifts} with how much
+     * higher a row scores, on average, for each standard deviation that it has in a column.
+     */
+    double[] gradient(double meanScore, double[] loadings, double[] shifts) {
         double spread = Vectors.norm(loadings);
         double response = 0;
         double slope = 0;
@@ -64,9 +72,15 @@ final class GaussianRows {
         }
         double[] gradient = new double[mean.length];
         for (int col = 0; col < mean.length; col++) {
-            gradient[col] = weight * (response * mean[col] + slope * Vectors.dot(factor[col], loadings));
+            double covariance = Vectors.dot(factor[col], loadings);
+            gradient[col] = weight * (response * mean[col] + slope * covariance);
+            shifts[col] = deviations[col] == 0 ? 0 : covariance / deviations[col];
         }
         return gradient;
+    }
+
+    double[] weightedDeviations() {
+        return Arrays.stream(deviations).map(deviation -> weight * deviation).toArray();
     }
 
     /** A variance is withheld where few rows are not zero, so it is taken to be the least that any column has. */
@@ -76,30 +90,18 @@ final class GaussianRows {
                 .mapToDouble(col -> covariance.get(col, col))
                 .min()
                 .orElse(1);
-        double[] deviations = new double[mean.length];
-        for (int col = 0; col < mean.length; col++) {
-            double variance = Double.isFinite(covariance.get(col, col)) ? covariance.get(col, col) : least;
-            deviations[col] = variance < least ? 0 : Math.sqrt(variance);
-        }
-        return deviations;
+        return IntStream.range(0, mean.length)
+                .mapToDouble(col -> Double.isFinite(covariance.get(col, col)) ? covariance.get(col, col) : least)
+                .map(variance -> variance < least ? 0 : Math.sqrt(variance))
+                .toArray();
     }
 
-    /** Cholesky's method, with 0 for an unknown correlation. Returns whether every pivot was positive. */
-    private boolean factorCorrelations(Matrix covariance, double[] deviations, double kept) {
-        for (int row = 0; row < factor.length; row++) {
-            double[] cells = new double[row + 1];
-            for (int col = 0; col < row; col++) {
-                double correlation = covariance.get(row, col) / deviations[row] / deviations[col];
-                double shrunk = Double.isFinite(correlation) ? kept * Math.clamp(correlation, -1, 1) : 0;
-                cells[col] = (shrunk - Vectors.dot(factor[col], cells)) / factor[col][col];
-            }
-            double pivot = 1 - Vectors.dot(cells, cells);
-            if (pivot < (1 - kept) / 2) {
-                return false;
-            }
-            cells[row] = Math.sqrt(pivot);
-            factor[row] = cells;
-        }
-        return true;
+    /** An unknown correlation is taken to be 0. */
+    private Optional<double[][]> factorCorrelations(Matrix covariance, double shrinkage) {
+        Triangle.Cells correlations = (row, col) -> {
+            double correlation = covariance.get(row, col) / deviations[row] / deviations[col];
+            return row == col ? 1 : Double.isFinite(correlation) ? (1 - shrinkage) * Math.clamp(correlation, -1, 1) : 0;
+        };
+        return Triangle.factor(mean.length, correlations, shrinkage / 2);
     }
 }

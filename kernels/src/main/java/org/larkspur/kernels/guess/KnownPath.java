@@ -21,7 +21,8 @@ final class KnownPath {
         this.gradients = gradients;
         for (int step = 0; step < points.size(); step++) {
             novelties.add(new double[Surrogate.NOVELTY_LENGTH]);
-            misses.add(surrogate.miss(points.get(step), gradients.get(step), novelties.get(step)));
+            misses.add(gradients.get(step).clone());
+            Vectors.addTo(misses.getLast(), -1, surrogate.gradient(points.get(step), novelties.getLast()));
         }
     }
 

@@ -2,7 +2,6 @@ package org.larkspur.kernels.guess;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -21,12 +20,12 @@ import org.larkspur.algebra.Matrix;
  */
 public final class PathGuesser {
     /** A pass leaves this share of the drift. To leave less is wasted, since the path then moves. */
-    private static final double LEFT_BY_A_PASS = 0.005;
+    private static final double LEFT_BY_A_PASS = 0.003;
 
     /** The share of the target that a pass aims at, and the share at which the guess is believed. */
-    private static final double AIM = 0.25;
+    private static final double AIM = 0.33;
 
-    private static final double BELIEVED = 0.6;
+    private static final double BELIEVED = 0.75;
 
     private static final int MOST_IN_A_PASS = 64;
     private static final int MOST_POINTS = Features.COUNT * 3 / 4;
@@ -35,11 +34,10 @@ public final class PathGuesser {
     private final RowMoments moments;
     private final int width;
     private final double target;
-    private final Budget budget = new Budget();
+    private final Budget budget;
 
     private Optional<Matrix> wanted;
     private boolean gaveUp;
-    private double errorPerNovelty = Double.POSITIVE_INFINITY;
 
     // Null before the first pass.
     private Surrogate surrogate;
@@ -57,6 +55,7 @@ public final class PathGuesser {
         this.moments = moments;
         this.target = target;
         width = start.length;
+        budget = new Budget(target);
         wanted = Optional.of(Matrix.row(start.clone()));
     }
 
@@ -94,18 +93,18 @@ public final class PathGuesser {
             known = new KnownPath(surrogate, List.of(), List.of());
         }
         boolean asked = wanted.equals(Optional.of(points));
-        int before = surrogate.size();
-        for (int row : asked ? IntStream.range(0, points.rows()).boxed().toList() : mostNovel(points)) {
-            surrogate.learn(Vectors.row(points, row), Vectors.row(gradients, row));
+        if (asked) {
+            surrogate.learn(Vectors.rows(points), Vectors.rows(gradients));
+            known = known.refreshed();
+        } else {
+            List<Integer> steps = mostNovel(points);
+            surrogate.learn(Vectors.rows(points, steps), Vectors.rows(gradients, steps));
+            known = new KnownPath(surrogate, Vectors.rows(points), Vectors.rows(gradients));
         }
-        if (surrogate.size() > before) {
-            errorPerNovelty = surrogate.errorPerNovelty(surrogate.size() - before);
-        }
-        known = asked ? known.refreshed() : new KnownPath(surrogate, Vectors.rows(points), Vectors.rows(gradients));
 
         Rehearsal rehearsal = new Rehearsal(descent, width, known::gradient);
         double doubt = rehearsal.doubt();
-        double error = doubt == 0 ? 0 : errorPerNovelty * doubt;
+        double error = doubt == 0 ? 0 : surrogate.errorPerNovelty() * doubt;
         if (asked) {
             budget.spend(points.rows(), error);
         }

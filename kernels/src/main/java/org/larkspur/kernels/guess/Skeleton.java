@@ -12,6 +12,9 @@ import org.larkspur.algebra.Matrix;
  * @param mixing r x T
  */
 public record Skeleton(Matrix basis, Matrix mixing) {
+    /** No tolerance is tighter: a smaller miss has no direction to speak of. */
+    private static final double ROUNDING = 0x1p-51;
+
     /**
      * Adds the direction of the point that is missed most, until none is missed by more than {@code tolerance} times the
      * path's largest norm. A point of zeros stays exactly zero, and a path of zeros has rank 0.
@@ -29,7 +32,7 @@ public record Skeleton(Matrix basis, Matrix mixing) {
         for (double[] point : missed) {
             Vectors.scale(point, 1 / unit);
         }
-        double allowed = tolerance * Vectors.largestNorm(missed);
+        double allowed = Math.max(tolerance, ROUNDING) * Vectors.largestNorm(missed);
         List<double[]> directions = new ArrayList<>();
         List<double[]> mixing = new ArrayList<>();
         while (directions.size() < Math.min(path.rows(), path.cols())) {

@@ -104,6 +104,10 @@ final class Vectors {
                 .toList();
     }
 
+    static List<double[]> rows(Matrix matrix, List<Integer> chosen) {
+        return chosen.stream().map(row -> row(matrix, row)).toList();
+    }
+
     static Matrix stack(List<double[]> rows, int cols) {
         double[] cells = new double[rows.size() * cols];
         for (int row = 0; row < rows.size(); row++) {
