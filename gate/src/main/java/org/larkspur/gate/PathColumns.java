@@ -13,10 +13,17 @@ import org.larkspur.kernels.path.PathShape;
  * @param constant places that hold a number of the script's own
  * @param origins for each place of the stride, what it holds where the dataset's own cell is zero. Where that is not zero the
  *     column is shifted, and is judged both as it is and less its origin
+ * @param reaches likewise, the greatest magnitude that it holds in any row of the dataset, or infinity if that is not known
  * @param weighted whether the residuals are multiplied by anything
  */
 public record PathColumns(
-        PathShape shape, int designWidth, BitSet implied, BitSet constant, double[] origins, boolean weighted) {
+        PathShape shape,
+        int designWidth,
+        BitSet implied,
+        BitSet constant,
+        double[] origins,
+        double[] reaches,
+        boolean weighted) {
     BitSet judged() {
         BitSet places = new BitSet();
         Arrays.stream(shape.places()).forEach(places::set);

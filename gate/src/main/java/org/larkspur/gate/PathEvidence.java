@@ -92,8 +92,9 @@ public final class PathEvidence {
 
         Tallies(Rules rules, PathColumns columns) {
             totals = new PointTotals(columns.shape().count());
-            bounds = new TermBounds(new double[columns.origins().length], columns.judged());
-            rawBounds = new TermBounds(columns.origins(), columns.shifted());
+            bounds = new TermBounds(
+                    new double[columns.origins().length], columns.reaches(), columns.judged(), rules.leadingRows());
+            rawBounds = new TermBounds(columns.origins(), columns.reaches(), columns.shifted(), rules.leadingRows());
             leastLoss = new CellEvidence(rules.threshold());
             mostLoss = new CellEvidence(rules.threshold());
             trace = new CellEvidence(rules.threshold());

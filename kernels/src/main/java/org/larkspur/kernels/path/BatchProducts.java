@@ -14,10 +14,16 @@ final class BatchProducts {
     static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
     static final int LANES = SPECIES.length();
 
+    /** Of sixteen registers, the compiler can spare only eight for sums ({@code journal/1500}). */
+    private static final boolean MANY_REGISTERS = LANES >= 8;
+
+    /** The points in a block of {@link #dots}. */
+    private static final int SEVERAL = MANY_REGISTERS ? 4 : 2;
+
     /** The rows and the columns of a block of {@link #add}. */
     static final int HEIGHT = 4;
 
-    static final int WIDTH = 3 * LANES;
+    static final int WIDTH = (MANY_REGISTERS ? 3 : 2) * LANES;
 
     private BatchProducts() {}
 
@@ -32,8 +38,8 @@ final class BatchProducts {
     static void dots(double[] x, int rows, double[] w, int points, int stride, int width, double[] out) {
         for (int row = 0; row < rows; row += HEIGHT) {
             int point = 0;
-            for (; point + 3 <= points; point += 3) {
-                dotsOfThree(x, row * stride, w, point * stride, stride, width, out, point * ROWS + row);
+            for (; point + SEVERAL <= points; point += SEVERAL) {
+                dotsOfSeveral(x, row * stride, w, point * stride, stride, width, out, point * ROWS + row);
             }
             for (; point < points; point++) {
                 dotsOfOne(x, row * stride, w, point * stride, stride, width, out, point * ROWS + row);
@@ -58,32 +64,40 @@ final class BatchProducts {
         }
     }
 
-    private static void dotsOfThree(
+    private static void dotsOfSeveral(
             double[] x, int row, double[] w, int point, int stride, int width, double[] out, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero, s03 = zero;
         DoubleVector s10 = zero, s11 = zero, s12 = zero, s13 = zero;
         DoubleVector s20 = zero, s21 = zero, s22 = zero, s23 = zero;
+        DoubleVector s30 = zero, s31 = zero, s32 = zero, s33 = zero;
         for (int col = 0; col < width; col += LANES) {
-            DoubleVector w0 = DoubleVector.fromArray(SPECIES, w, point + col);
-            DoubleVector w1 = DoubleVector.fromArray(SPECIES, w, point + stride + col);
-            DoubleVector w2 = DoubleVector.fromArray(SPECIES, w, point + 2 * stride + col);
             DoubleVector x0 = DoubleVector.fromArray(SPECIES, x, row + col);
-            s00 = x0.fma(w0, s00);
-            s10 = x0.fma(w1, s10);
-            s20 = x0.fma(w2, s20);
             DoubleVector x1 = DoubleVector.fromArray(SPECIES, x, row + stride + col);
-            s01 = x1.fma(w0, s01);
-            s11 = x1.fma(w1, s11);
-            s21 = x1.fma(w2, s21);
             DoubleVector x2 = DoubleVector.fromArray(SPECIES, x, row + 2 * stride + col);
-            s02 = x2.fma(w0, s02);
-            s12 = x2.fma(w1, s12);
-            s22 = x2.fma(w2, s22);
             DoubleVector x3 = DoubleVector.fromArray(SPECIES, x, row + 3 * stride + col);
+            DoubleVector w0 = DoubleVector.fromArray(SPECIES, w, point + col);
+            s00 = x0.fma(w0, s00);
+            s01 = x1.fma(w0, s01);
+            s02 = x2.fma(w0, s02);
             s03 = x3.fma(w0, s03);
+            DoubleVector w1 = DoubleVector.fromArray(SPECIES, w, point + stride + col);
+            s10 = x0.fma(w1, s10);
+            s11 = x1.fma(w1, s11);
+            s12 = x2.fma(w1, s12);
             s13 = x3.fma(w1, s13);
-            s23 = x3.fma(w2, s23);
+            if (MANY_REGISTERS) {
+                DoubleVector w2 = DoubleVector.fromArray(SPECIES, w, point + 2 * stride + col);
+                s20 = x0.fma(w2, s20);
+                s21 = x1.fma(w2, s21);
+                s22 = x2.fma(w2, s22);
+                s23 = x3.fma(w2, s23);
+                DoubleVector w3 = DoubleVector.fromArray(SPECIES, w, point + 3 * stride + col);
+                s30 = x0.fma(w3, s30);
+                s31 = x1.fma(w3, s31);
+                s32 = x2.fma(w3, s32);
+                s33 = x3.fma(w3, s33);
+            }
         }
         out[at] = s00.reduceLanes(VectorOperators.ADD);
         out[at + 1] = s01.reduceLanes(VectorOperators.ADD);
@@ -93,10 +107,16 @@ final class BatchProducts {
         out[at + ROWS + 1] = s11.reduceLanes(VectorOperators.ADD);
         out[at + ROWS + 2] = s12.reduceLanes(VectorOperators.ADD);
         out[at + ROWS + 3] = s13.reduceLanes(VectorOperators.ADD);
-        out[at + 2 * ROWS] = s20.reduceLanes(VectorOperators.ADD);
-        out[at + 2 * ROWS + 1] = s21.reduceLanes(VectorOperators.ADD);
-        out[at + 2 * ROWS + 2] = s22.reduceLanes(VectorOperators.ADD);
-        out[at + 2 * ROWS + 3] = s23.reduceLanes(VectorOperators.ADD);
+        if (MANY_REGISTERS) {
+            out[at + 2 * ROWS] = s20.reduceLanes(VectorOperators.ADD);
+            out[at + 2 * ROWS + 1] = s21.reduceLanes(VectorOperators.ADD);
+            out[at + 2 * ROWS + 2] = s22.reduceLanes(VectorOperators.ADD);
+            out[at + 2 * ROWS + 3] = s23.reduceLanes(VectorOperators.ADD);
+            out[at + 3 * ROWS] = s30.reduceLanes(VectorOperators.ADD);
+            out[at + 3 * ROWS + 1] = s31.reduceLanes(VectorOperators.ADD);
+            out[at + 3 * ROWS + 2] = s32.reduceLanes(VectorOperators.ADD);
+            out[at + 3 * ROWS + 3] = s33.reduceLanes(VectorOperators.ADD);
+        }
     }
 
     private static void dotsOfOne(
@@ -104,14 +124,14 @@ final class BatchProducts {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero, s03 = zero;
         for (int col = 0; col < width; col += LANES) {
-            DoubleVector w0 = DoubleVector.fromArray(SPECIES, w, point + col);
             DoubleVector x0 = DoubleVector.fromArray(SPECIES, x, row + col);
-            s00 = x0.fma(w0, s00);
             DoubleVector x1 = DoubleVector.fromArray(SPECIES, x, row + stride + col);
-            s01 = x1.fma(w0, s01);
             DoubleVector x2 = DoubleVector.fromArray(SPECIES, x, row + 2 * stride + col);
-            s02 = x2.fma(w0, s02);
             DoubleVector x3 = DoubleVector.fromArray(SPECIES, x, row + 3 * stride + col);
+            DoubleVector w0 = DoubleVector.fromArray(SPECIES, w, point + col);
+            s00 = x0.fma(w0, s00);
+            s01 = x1.fma(w0, s01);
+            s02 = x2.fma(w0, s02);
             s03 = x3.fma(w0, s03);
         }
         out[at] = s00.reduceLanes(VectorOperators.ADD);
@@ -128,56 +148,64 @@ final class BatchProducts {
         DoubleVector s20 = zero, s21 = zero, s22 = zero;
         DoubleVector s30 = zero, s31 = zero, s32 = zero;
         for (int k = from, row = first; k < from + depth; k++, row += stride) {
-            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
-            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
-            DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
             DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
-            s00 = a0.fma(b0, s00);
-            s01 = a0.fma(b1, s01);
-            s02 = a0.fma(b2, s02);
             DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[k + ROWS]);
-            s10 = a1.fma(b0, s10);
-            s11 = a1.fma(b1, s11);
-            s12 = a1.fma(b2, s12);
             DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[k + 2 * ROWS]);
-            s20 = a2.fma(b0, s20);
-            s21 = a2.fma(b1, s21);
-            s22 = a2.fma(b2, s22);
             DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[k + 3 * ROWS]);
+            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
+            s00 = a0.fma(b0, s00);
+            s10 = a1.fma(b0, s10);
+            s20 = a2.fma(b0, s20);
             s30 = a3.fma(b0, s30);
+            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
+            s01 = a0.fma(b1, s01);
+            s11 = a1.fma(b1, s11);
+            s21 = a2.fma(b1, s21);
             s31 = a3.fma(b1, s31);
-            s32 = a3.fma(b2, s32);
+            if (MANY_REGISTERS) {
+                DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
+                s02 = a0.fma(b2, s02);
+                s12 = a1.fma(b2, s12);
+                s22 = a2.fma(b2, s22);
+                s32 = a3.fma(b2, s32);
+            }
         }
         s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
-        s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
-        s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
         s10.add(DoubleVector.fromArray(SPECIES, c, at + stride)).intoArray(c, at + stride);
-        s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)).intoArray(c, at + stride + LANES);
-        s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
         s20.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride)).intoArray(c, at + 2 * stride);
-        s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)).intoArray(c, at + 2 * stride + LANES);
-        s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
-                .intoArray(c, at + 2 * stride + 2 * LANES);
         s30.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride)).intoArray(c, at + 3 * stride);
+        s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
+        s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)).intoArray(c, at + stride + LANES);
+        s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)).intoArray(c, at + 2 * stride + LANES);
         s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)).intoArray(c, at + 3 * stride + LANES);
-        s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
-                .intoArray(c, at + 3 * stride + 2 * LANES);
+        if (MANY_REGISTERS) {
+            s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
+            s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
+            s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
+                    .intoArray(c, at + 2 * stride + 2 * LANES);
+            s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
+                    .intoArray(c, at + 3 * stride + 2 * LANES);
+        }
     }
 
     private static void addOne(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero;
         for (int k = from, row = first; k < from + depth; k++, row += stride) {
-            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
-            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
-            DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
             DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
+            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
             s00 = a0.fma(b0, s00);
+            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
             s01 = a0.fma(b1, s01);
-            s02 = a0.fma(b2, s02);
+            if (MANY_REGISTERS) {
+                DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
+                s02 = a0.fma(b2, s02);
+            }
         }
         s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
         s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
-        s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
+        if (MANY_REGISTERS) {
+            s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
+        }
     }
 }

@@ -17,10 +17,10 @@ import org.larkspur.kernels.scan.VectorFunctions;
  */
 final class MadeUpRows {
     private static final int SAMPLE = 4 * ROWS;
-    private static final int EXAMPLES = Integer.getInteger("examples", 192);
+    private static final int EXAMPLES = 192;
 
     /** Real rows have heavier tails than a mixture, so the examples spread up to so many times as far as the median row. */
-    private static final double WIDEST = Integer.getInteger("widest", 25) / 10.0;
+    private static final double WIDEST = 1.6;
 
     private final int points;
     private final int stride;

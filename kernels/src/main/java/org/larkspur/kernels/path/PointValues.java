@@ -82,15 +82,12 @@ public record PointValues(double[] unweighted, int points, double[] weights) {
 
     /** Whether no magnitude is above the limit, and none is NaN. */
     static boolean allWithin(double[] values, int count, double limit) {
-        DoubleVector most = DoubleVector.broadcast(SPECIES, limit);
+        LongVector most = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(limit));
+        LongVector room = LongVector.zero(LongVector.SPECIES_PREFERRED);
         for (int at = 0; at < count; at += LANES) {
-            if (!DoubleVector.fromArray(SPECIES, values, at)
-                    .abs()
-                    .compare(VectorOperators.LE, most)
-                    .allTrue()) {
-                return false;
-            }
+            room = room.or(
+                    most.sub(DoubleVector.fromArray(SPECIES, values, at).abs().reinterpretAsLongs()));
         }
-        return true;
+        return room.reduceLanes(VectorOperators.OR) >= 0;
     }
 }

@@ -30,7 +30,7 @@ final class Skeleton {
     private static final int ROUNDINGS = 64;
 
     /** Other rows fit less well than the examples. */
-    private static final double SHARE_OF_MISFIT = 1.0 / Integer.getInteger("share", 4);
+    private static final double SHARE_OF_MISFIT = 0.5;
 
     /** Beneath this the examples hold nothing but their own rounding. */
     private static final double NOISE = 0x1p-48;

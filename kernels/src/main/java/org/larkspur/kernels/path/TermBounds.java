@@ -18,77 +18,112 @@ public final class TermBounds {
     /** More than the root of all the squares that may have underflowed. */
     private static final double UNDERFLOW = 0x1p-480;
 
-    /** A lower bound holds for any subset of the rows, so it rests while it is so many times the root of the upper squares. */
-    private static final int AMPLE = 16;
+    /** A lower bound holds for any subset of the rows, so it rests while it is so many times what a proof needs. */
+    private static final double AMPLE = 1.5;
 
-    private static final int BATCHES_BETWEEN_REVIEWS = 16;
+    private static final int BATCHES_BETWEEN_REVIEWS = 32;
 
     private final double[] origins;
+    private final double[] reaches;
     private final BitSet wanted;
+    private final int leadingRows;
     private final double[] leastMass;
     private final double[] leastSquares;
     private final double[] mostSquares;
+
+    /** For each vector of places, whether its upper bound is taken from the rows at present, and whether its lower is. */
     private final boolean[] watched;
+
     private final boolean[] lacking;
+
+    /** The vectors that were not watched in some rows. Those rows' terms are at most the reach times the peak. */
+    private final BitSet unwatched = new BitSet();
+
+    private double peak;
     private int batches;
 
     /**
      * @param origins for each place of a batch's stride
+     * @param reaches likewise, a bound on the magnitude of its cells, which may be infinite
      * @param wanted the places that will be asked about
+     * @param leadingRows the most terms that will be asked about together
      */
-    public TermBounds(double[] origins, BitSet wanted) {
+    public TermBounds(double[] origins, double[] reaches, BitSet wanted, int leadingRows) {
         this.origins = origins;
+        this.reaches = reaches;
         this.wanted = wanted;
+        this.leadingRows = leadingRows;
         leastMass = new double[origins.length];
         leastSquares = new double[origins.length];
         mostSquares = new double[origins.length];
-        watched = new boolean[origins.length / BatchProducts.WIDTH];
-        wanted.stream().forEach(place -> watched[place / BatchProducts.WIDTH] = true);
+        watched = new boolean[origins.length / LANES];
+        wanted.stream().forEach(place -> watched[place / LANES] = true);
         lacking = watched.clone();
     }
 
     /** Takes a batch, with the least and the greatest magnitude of each row's residuals. */
     public void add(PathBatch batch, double[] least, double[] most) {
-        for (int block = 0; block < watched.length; block++) {
-            int first = block * BatchProducts.WIDTH;
-            if (watched[block]) {
-                addUpper(batch.design, batch.rows, batch.stride, first, most);
+        for (int row = 0; row < batch.rows; row++) {
+            if (most[row] > peak) {
+                peak = most[row];
             }
-            for (int col = first; lacking[block] && col < first + BatchProducts.WIDTH; col += LANES) {
-                addLower(batch.design, batch.rows, batch.stride, col, least);
+        }
+        for (int vector = 0; vector < watched.length; vector++) {
+            if (watched[vector]) {
+                addUpper(batch.design, batch.rows, batch.stride, vector * LANES, most);
+            }
+            if (lacking[vector]) {
+                addLower(batch.design, batch.rows, batch.stride, vector * LANES, least);
             }
         }
         if (++batches % BATCHES_BETWEEN_REVIEWS == 0) {
-            Arrays.fill(lacking, false);
-            for (int place = wanted.nextSetBit(0); place >= 0; place = wanted.nextSetBit(place + 1)) {
-                lacking[place / BatchProducts.WIDTH] |=
-                        leastMass[place] * leastMass[place] <= AMPLE * AMPLE * mostSquares[place];
+            review();
+        }
+    }
+
+    /** After some thousands of rows most columns need no more work, however many rows follow. */
+    private void review() {
+        Arrays.fill(watched, false);
+        Arrays.fill(lacking, false);
+        for (int place = wanted.nextSetBit(0); place >= 0; place = wanted.nextSetBit(place + 1)) {
+            double mass = leastMass[place] / AMPLE;
+            double unseen = mostUnseen(place);
+            boolean thin = mass * mass <= Math.max(leadingRows * leastSquares[place], 8 * mostSquares[place]);
+            boolean exposed = !(mass > 4 * unseen);
+            lacking[place / LANES] |= thin || (exposed && Double.isFinite(unseen));
+            watched[place / LANES] |= thin || exposed;
+        }
+        for (int vector = 0; vector < watched.length; vector++) {
+            if (!watched[vector]) {
+                unwatched.set(vector);
             }
         }
     }
 
+    private double mostUnseen(int place) {
+        return (reaches[place] + Math.abs(origins[place])) * peak * (1 + ROUNDING);
+    }
+
+    /** Two rows at a time, so that no addition waits for the last. */
     private void addUpper(double[] cells, int rows, int stride, int col, double[] most) {
-        DoubleVector o0 = DoubleVector.fromArray(SPECIES, origins, col);
-        DoubleVector o1 = DoubleVector.fromArray(SPECIES, origins, col + LANES);
-        DoubleVector o2 = DoubleVector.fromArray(SPECIES, origins, col + 2 * LANES);
-        DoubleVector s0 = DoubleVector.fromArray(SPECIES, mostSquares, col);
-        DoubleVector s1 = DoubleVector.fromArray(SPECIES, mostSquares, col + LANES);
-        DoubleVector s2 = DoubleVector.fromArray(SPECIES, mostSquares, col + 2 * LANES);
-        for (int row = 0, at = col; row < rows; row++, at += stride) {
-            DoubleVector residual = DoubleVector.broadcast(SPECIES, most[row]);
-            DoubleVector t0 = DoubleVector.fromArray(SPECIES, cells, at).sub(o0).mul(residual);
-            DoubleVector t1 =
-                    DoubleVector.fromArray(SPECIES, cells, at + LANES).sub(o1).mul(residual);
-            DoubleVector t2 = DoubleVector.fromArray(SPECIES, cells, at + 2 * LANES)
-                    .sub(o2)
-                    .mul(residual);
-            s0 = t0.fma(t0, s0);
-            s1 = t1.fma(t1, s1);
-            s2 = t2.fma(t2, s2);
+        DoubleVector origin = DoubleVector.fromArray(SPECIES, origins, col);
+        DoubleVector even = DoubleVector.fromArray(SPECIES, mostSquares, col);
+        DoubleVector odd = DoubleVector.zero(SPECIES);
+        int row = 0;
+        for (int at = col; row < rows - 1; row += 2, at += 2 * stride) {
+            DoubleVector first = DoubleVector.fromArray(SPECIES, cells, at)
+                    .sub(origin)
+                    .mul(DoubleVector.broadcast(SPECIES, most[row]));
+            DoubleVector second = DoubleVector.fromArray(SPECIES, cells, at + stride)
+                    .sub(origin)
+                    .mul(DoubleVector.broadcast(SPECIES, most[row + 1]));
+            even = first.fma(first, even);
+            odd = second.fma(second, odd);
         }
-        s0.intoArray(mostSquares, col);
-        s1.intoArray(mostSquares, col + LANES);
-        s2.intoArray(mostSquares, col + 2 * LANES);
+        DoubleVector last = DoubleVector.fromArray(SPECIES, cells, (rows - 1) * stride + col)
+                .sub(origin)
+                .mul(DoubleVector.broadcast(SPECIES, (rows - row) * most[rows - 1]));
+        last.fma(last, even).add(odd).intoArray(mostSquares, col);
     }
 
     private void addLower(double[] cells, int rows, int stride, int col, double[] least) {
@@ -108,6 +143,8 @@ public final class TermBounds {
 
     /** Adds the bounds of other rows. */
     public void merge(TermBounds other) {
+        peak = Math.max(peak, other.peak);
+        unwatched.or(other.unwatched);
         for (int place = 0; place < origins.length; place++) {
             leastMass[place] += other.leastMass[place];
             leastSquares[place] += other.leastSquares[place];
@@ -121,7 +158,7 @@ public final class TermBounds {
 
     /** The magnitudes of so many terms add up to no more than this, by Cauchy and Schwarz. */
     public double mostOf(int place, int terms) {
-        return mostOf(mostSquares[place], terms);
+        return mostOf(mostSquares[place], terms) + (unwatched.get(place / LANES) ? terms * mostUnseen(place) : 0);
     }
 
     /** The magnitudes of all the terms but any so many add up to no less than this. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalDouble;
 import jdk.incubator.vector.DoubleVector;
+import org.larkspur.algebra.Matrix;
 
 /**
  * Looks, for each point of a path and each column, for enough disjoint pairs of rows whose terms clearly differ, and
@@ -18,6 +19,8 @@ public final class TermPairs {
     /** Terms that are closer may differ only by their rounding. */
     private static final double CLEARLY = 0x1p-40;
 
+    private static final double[] ONES = Matrix.filled(1, ROWS, 1).values();
+
     private final int points;
     private final int width;
     private final int enough;
@@ -27,6 +30,9 @@ public final class TermPairs {
 
     /** For each place, the first point that lacks pairs, or the number of points. */
     private final int[] lacking;
+
+    /** The places that have such a point. */
+    private final BitSet open;
 
     /** The columns that lack pairs by themselves, and so have had their range taken in every row. */
     private final BitSet unvaried;
@@ -42,6 +48,7 @@ public final class TermPairs {
         pairs = new double[(points + 1) * width];
         lacking = new int[width];
         Arrays.setAll(lacking, place -> wanted.get(place) ? 0 : points);
+        open = (BitSet) wanted.clone();
         unvaried = (BitSet) wanted.clone();
         low = new double[width];
         high = new double[width];
@@ -55,40 +62,35 @@ public final class TermPairs {
      * @param most the greatest magnitude of each row's residuals
      */
     public boolean add(PathBatch batch, double[] most) {
-        double[] factors = new double[ROWS];
-        Arrays.fill(factors, 1);
-        addColumns(batch, factors);
-        BitSet vectors = new BitSet();
-        for (int place = 0; place < width; place++) {
-            if (lacking[place] < points && hasTerms(batch, place, most)) {
-                vectors.set(place / LANES);
+        addColumns(batch);
+        int counted = -1;
+        for (int place = open.nextSetBit(0); place >= 0; place = open.nextSetBit(place + 1)) {
+            if (place - place % LANES != counted && hasTerms(batch, place, most)) {
+                counted = place - place % LANES;
+                addTerms(batch, counted);
             }
-        }
-        int[] open = vectors.stream().map(vector -> vector * LANES).toArray();
-        for (int point = 0; open.length > 0 && point < points; point++) {
-            batch.residuals().at(point, factors);
-            for (int col : open) {
-                if (lacks(point, col)) {
-                    count(batch, col, factors, point * width + col);
-                }
-            }
-        }
-        boolean wantsMore = !unvaried.isEmpty();
-        for (int place = 0; place < width; place++) {
             while (lacking[place] < points && varied(lacking[place], place)) {
                 lacking[place]++;
             }
-            wantsMore |= lacking[place] < points;
+            open.set(place, lacking[place] < points);
         }
-        return wantsMore;
+        return !(open.isEmpty() && unvaried.isEmpty());
     }
 
-    private void addColumns(PathBatch batch, double[] ones) {
+    private void addTerms(PathBatch batch, int col) {
+        for (int point = 0; point < points; point++) {
+            if (lacks(point, col)) {
+                count(batch, col, batch.misses, point * ROWS, batch.weight, point * width + col);
+            }
+        }
+    }
+
+    private void addColumns(PathBatch batch) {
         int counted = -1;
         for (int place = unvaried.nextSetBit(0); place >= 0; place = unvaried.nextSetBit(place + 1)) {
             if (place - place % LANES != counted) {
                 counted = place - place % LANES;
-                count(batch, counted, ones, points * width + counted);
+                count(batch, counted, ONES, 0, ONES, points * width + counted);
             }
             for (int row = 0; row < batch.rows && low[place] >= high[place]; row++) {
                 low[place] = Math.min(low[place], batch.cell(row, place));
@@ -116,16 +118,16 @@ public final class TermPairs {
         return false;
     }
 
-    private void count(PathBatch batch, int col, double[] factors, int at) {
+    private void count(PathBatch batch, int col, double[] factors, int from, double[] weights, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
         DoubleVector clearly = DoubleVector.broadcast(SPECIES, CLEARLY);
         DoubleVector found = DoubleVector.fromArray(SPECIES, pairs, at);
         for (int row = 1; row < batch.rows; row += 2) {
             DoubleVector first = DoubleVector.fromArray(SPECIES, batch.design, (row - 1) * batch.stride + col)
-                    .mul(DoubleVector.broadcast(SPECIES, factors[row - 1]));
+                    .mul(DoubleVector.broadcast(SPECIES, factors[from + row - 1] * weights[row - 1]));
             DoubleVector second = DoubleVector.fromArray(SPECIES, batch.design, row * batch.stride + col)
-                    .mul(DoubleVector.broadcast(SPECIES, factors[row]));
+                    .mul(DoubleVector.broadcast(SPECIES, factors[from + row] * weights[row]));
             found = found.add(zero.blend(
                     one, first.abs().mul(clearly).lt(first.sub(second).abs())));
         }

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.LongVector;
 
 /**
  * Copies some of a panel's columns to dense rows, each as {@code (cell - shift) * scale}. It moves whole vectors, so a
@@ -26,8 +26,8 @@ public final class ColumnPacker {
     private final double[] shifts;
     private final double[] scales;
 
-    /** One where the panel's cell is read, and zero elsewhere. */
-    private final double[] read;
+    /** All bits where the panel's cell is read, and none elsewhere. */
+    private final long[] read;
 
     /**
      * @param positions for each column, the panel's column, or a negative number for a constant
@@ -39,12 +39,12 @@ public final class ColumnPacker {
         starts = assignPlaces(positions, places);
         shifts = new double[width()];
         scales = new double[width()];
-        read = new double[width()];
+        read = new long[width()];
         for (int column = 0; column < positions.length; column++) {
             boolean constant = positions[column] < 0;
             shifts[places[column]] = constant ? -1 : panelShifts[positions[column]];
             scales[places[column]] = columnScales[column];
-            read[places[column]] = constant ? 0 : 1;
+            read[places[column]] = constant ? 0 : -1;
         }
     }
 
@@ -87,8 +87,9 @@ public final class ColumnPacker {
 
     /** Packs the panel's rows that are listed from {@code from} on. The first goes to {@code at}. */
     public void pack(RowPanel panel, int[] rows, int from, int count, double[] out, int at, int stride) {
-        for (int vector = 0; vector < starts.length; vector++) {
-            packVector(panel, vector, rows, from, from + count, out, at + vector * LANES, stride);
+        for (int i = 0; i < count; i += 2) {
+            int next = Math.min(i + 1, count - 1);
+            packTwo(panel, rows[from + i], rows[from + next], out, at + i * stride, at + next * stride);
         }
     }
 
@@ -102,21 +103,29 @@ public final class ColumnPacker {
         }
     }
 
-    private void packVector(
-            RowPanel panel, int vector, int[] rows, int from, int to, double[] out, int first, int stride) {
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector shift = DoubleVector.fromArray(SPECIES, shifts, vector * LANES);
-        DoubleVector scale = DoubleVector.fromArray(SPECIES, scales, vector * LANES);
-        VectorMask<Double> unread =
-                DoubleVector.fromArray(SPECIES, read, vector * LANES).eq(zero);
-        MemorySegment cells = panel.cells();
-        int col = starts[vector];
-        for (int i = from, at = first; i < to; i++, at += stride) {
-            Lanes.load(cells, panel.offsetOf(rows[i]), col)
-                    .blend(zero, unread)
+    private void packTwo(RowPanel panel, int row, int otherRow, double[] out, int at, int otherAt) {
+        MemorySegment one = panel.window(row, 0);
+        MemorySegment other = panel.window(otherRow, 0);
+        for (int vector = 0; vector < starts.length; vector++) {
+            int place = vector * LANES;
+            DoubleVector shift = DoubleVector.fromArray(SPECIES, shifts, place);
+            DoubleVector scale = DoubleVector.fromArray(SPECIES, scales, place);
+            LongVector mask = LongVector.fromArray(LongVector.SPECIES_PREFERRED, read, place);
+            int col = starts[vector];
+            Lanes.load(one, col)
+                    .reinterpretAsLongs()
+                    .and(mask)
+                    .reinterpretAsDoubles()
                     .sub(shift)
                     .mul(scale)
-                    .intoArray(out, at);
+                    .intoArray(out, at + place);
+            Lanes.load(other, col)
+                    .reinterpretAsLongs()
+                    .and(mask)
+                    .reinterpretAsDoubles()
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, otherAt + place);
         }
     }
 }

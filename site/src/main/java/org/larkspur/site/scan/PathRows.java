@@ -8,14 +8,17 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PanelColumns;
 import org.larkspur.gate.PathColumns;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.path.PathBatch;
 import org.larkspur.kernels.path.PathShape;
 import org.larkspur.kernels.scan.ColumnPacker;
+import org.larkspur.site.store.Table;
 
 /**
  * How the rows of a logistic path get from a tile into batches. The design's columns are read off the panels that all the
@@ -51,6 +54,7 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
                 implied,
                 new BitSet(),
                 new double[shape.stride()],
+                Matrix.filled(1, shape.stride(), Double.POSITIVE_INFINITY).values(),
                 !path.weight().equals(RowExpr.ONE));
         parts.forEach(part -> describe(part, columns));
         return new PathRows(parts, path.label(), path.weight(), path.offset(), columns);
@@ -76,13 +80,16 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     /** As in any product, the gate looks through the shifts of a dataset's own columns, and not of computed ones. */
     private static void describe(Part part, PathColumns columns) {
         PanelColumns own = part.side().columns();
-        boolean stored =
-                part.side() instanceof WideSide.Folded(FoldedView view) && view.source() instanceof PanelSource.Stored;
         for (int column = 0; column < own.positions().length; column++) {
             int col = own.positions()[column];
             if (col == ColumnView.CONSTANT) {
                 columns.constant().set(part.placeOf(column));
-            } else if (stored) {
+            } else if (part.side() instanceof WideSide.Folded(FoldedView view)
+                    && view.source() instanceof PanelSource.Stored(Table table)) {
+                ColumnStatistics cells = table.statistics(col);
+                double shift = view.view().shifts()[column];
+                columns.reaches()[part.placeOf(column)] =
+                        Math.max(cells.max() - shift, shift - cells.min()) * Math.abs(own.scales()[column]);
                 columns.origins()[part.placeOf(column)] =
                         (own.rawShifts()[col] - own.shifts()[col]) * own.scales()[column];
             }

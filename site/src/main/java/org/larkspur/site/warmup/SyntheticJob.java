@@ -2,18 +2,23 @@ package org.larkspur.site.warmup;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Cellwise;
 
 /** The steps of one model fit. Its number decides its cohort, its columns and how its loop is written. */
 final class SyntheticJob {
     private static final int COHORTS = 6;
+    private static final int POINTS_OF_A_PATH = 101;
 
     private final int number;
     private final RowExpr x;
@@ -39,7 +44,8 @@ final class SyntheticJob {
         if (number % 3 != 0) {
             return List.of(
                     new Fragment.Moments(cohort, features, features, RowExpr.ONE),
-                    new Fragment.Moments(cohort, features, y, RowExpr.ONE));
+                    new Fragment.Moments(cohort, features, y, RowExpr.ONE),
+                    new Fragment.Curvature(cohort, design, RowExpr.ONE));
         }
         return List.of(
                 new Fragment.Sums(cohort, RowExpr.ONE),
@@ -57,7 +63,27 @@ final class SyntheticJob {
         for (int more = number % 7 == 0 ? 4 : 0; more > 0; more--) {
             fragments.add(gradient(score()));
         }
+        if (number % 3 == 2 && x.cols() > SyntheticRows.RUN) {
+            fragments.add(path());
+        }
         return fragments;
+    }
+
+    /** What a descent that runs ahead asks: a few points, or else a long path, which is smooth enough for a skeleton. */
+    private Fragment path() {
+        boolean whole = random.nextInt(4) == 0;
+        Matrix basis =
+                Cellwise.tabulate(design.cols(), random.nextInt(1, 14), (_, _) -> random.nextDouble(-0.01, 0.01));
+        Matrix mixing =
+                Cellwise.tabulate(basis.cols(), POINTS_OF_A_PATH, (k, point) -> -Math.expm1(-0.1 * point / (k + 1)));
+        return new Fragment.LogisticPath(
+                cohort,
+                design,
+                y,
+                number % 5 == 0 ? x.select(COHORTS).zip(BinaryOp.GREATER, RowExpr.constant(-0.5)) : RowExpr.ONE,
+                RowExpr.constant(0),
+                new PathPoints(basis, Optional.of(mixing).filter(_ -> whole)),
+                whole ? new PathTerms(random.nextBoolean(), true, 512, 0x1p-46, 0.9) : PathTerms.GRADIENTS);
     }
 
     private Cohort cohort(int which) {
