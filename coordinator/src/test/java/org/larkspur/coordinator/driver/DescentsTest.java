@@ -321,8 +321,10 @@ class DescentsTest {
 
     @Test
     void aStepThatTheGateRefusesFailsTheJob() {
-        consortium.refuses = fragment -> RowExpr.inputsFirst(fragment.roots()).stream()
-                .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
+        consortium.refuses = fragment -> fragment instanceof Fragment.LogisticPath path
+                ? path.points().basis().get(0, 0) < -0.5
+                : RowExpr.inputsFirst(fragment.roots()).stream()
+                        .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
         scripts.assertFails(loop(DESCENT), ErrorCode.TOO_FEW_ROWS);
     }
 
@@ -337,7 +339,7 @@ class DescentsTest {
     }
 
     /** Eight columns of which one is an intercept and one skewed, a label, counts, a weight, an amount and a grade. */
-    private static Matrix loans() {
+    static Matrix loans() {
         return table(13, (row, col) -> {
             SplittableRandom random = new SplittableRandom(row);
             double common = random.nextGaussian();
