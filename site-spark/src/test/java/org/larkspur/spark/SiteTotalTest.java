@@ -8,9 +8,13 @@ import static org.larkspur.spark.Loans.ordinary;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +29,8 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
@@ -201,6 +207,34 @@ class SiteTotalTest {
         long passes = site.sharded.workerGauges().passesAtWorkers();
         assertThat(site.agreed(product.apply(2.0))).isInstanceOf(Cells.class);
         assertThat(site.sharded.workerGauges().passesAtWorkers()).isEqualTo(passes);
+    }
+
+    @Test
+    void aPathIsSummedAndJudgedOverAllTheShards() {
+        Function<Integer, Fragment> path = last -> {
+            List<RowExpr> parts = new ArrayList<>(Collections.nCopies(7, ordinary()));
+            parts.add(column(last));
+            RowExpr doubtful = column(Loans.SIXTY_ONES).zip(BinaryOp.MULTIPLY, column(2));
+            RowExpr design = RowExpr.concat(
+                    List.of(RowExpr.concat(parts).zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1)), doubtful));
+            Matrix mixing = Matrix.row(
+                    IntStream.range(0, 100).mapToDouble(point -> 0.01 * point).toArray());
+            return new Fragment.LogisticPath(
+                    ALL,
+                    design,
+                    column(Loans.EVEN),
+                    RowExpr.ONE,
+                    RowExpr.constant(0),
+                    new PathPoints(Matrix.filled(design.cols(), 1, 0.02), Optional.of(mixing)),
+                    new PathTerms(true, true, 16, 0x1p-46, 0.9));
+        };
+
+        assertThat(site.agreed(path.apply(Loans.SIXTY_ONES))).isInstanceOf(Cells.class);
+        assertThat(site.sharded.workerGauges().passesAtWorkers()).isEqualTo(2);
+        assertThat(site.agreed(path.apply(Loans.THIRTY_ONES))).isEqualTo(Refusal.NEARLY_CONSTANT);
+        assertThat(site.agreed(path.apply(Loans.TWO_SPIKES))).isEqualTo(Refusal.OUTSIDE_TERMS);
+        assertThat(site.agreed(new Fragment.Curvature(ALL, ordinary(), RowExpr.ONE)))
+                .isInstanceOf(Cells.class);
     }
 
     @Test

@@ -134,7 +134,6 @@ public final class PathGradients {
     public void conclude() {
         Shortcut taken = shortcut;
         if (taken != null) {
-                System.out.println("rank " + taken.skeleton().rank() + " fitted " + fittedRows);
             sums.addCarefully(taken.skeleton().spread(taken.sums(), shape.stride()));
         }
         shortcut = null;

@@ -3,6 +3,7 @@ package org.larkspur.protocol.codec;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -10,6 +11,8 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -74,7 +77,16 @@ final class Steps {
                         new Fragment.Extremes(ALL, two.zip(BinaryOp.POWER, one), false),
                         new Fragment.Cross(cohort, mixed, one.recalled()),
                         new Fragment.Moments(cohort, two, mixed, RowExpr.ONE),
-                        new Fragment.KeptGramProduct(cohort, mixed, two, one, random(2, 2, 2))),
+                        new Fragment.KeptGramProduct(cohort, mixed, two, one, random(2, 2, 2)),
+                        new Fragment.LogisticPath(
+                                cohort,
+                                two,
+                                one,
+                                RowExpr.ONE,
+                                X.select(9),
+                                new PathPoints(random(2, 3, 3), Optional.of(random(3, 5, 4))),
+                                new PathTerms(true, false, 16, 0x1p-40, 0.5)),
+                        new Fragment.Curvature(cohort, two, one)),
                 Set.of(one.lineage(), two.lineage()));
     }
 }

@@ -162,6 +162,31 @@ class LogisticPathTest {
         }
     }
 
+    /** By then the bounds no longer look at the rows, and go by the column's range and the largest residual. */
+    @Test
+    void aRowThatDominatesIsFoundAtTheEndOfALongPass() {
+        int rows = 40_000;
+        try (Lender lender =
+                lender(rows, 10, (row, col) -> col < 2 && row == rows - 1 ? 1e9 : 0.5 + random.nextDouble())) {
+            RowExpr loans = lender.read(LOANS);
+            RowExpr tame = loans.select(Splitter.range(2, 8));
+            Fragment lawful = new Fragment.LogisticPath(
+                    EVERYONE,
+                    tame,
+                    LABEL,
+                    RowExpr.ONE,
+                    ZERO,
+                    new PathPoints(Matrix.filled(8, 1, 0)),
+                    PathTerms.GRADIENTS);
+            assertRight(lender, lawful);
+            assertThat(lender.answer(lawful.with(EVERYONE, List.of(tame, LABEL, loans.select(0), ZERO))))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
+            assertThat(lender.answer(lawful.with(
+                            EVERYONE, List.of(loans.select(Splitter.range(1, 8)), LABEL, RowExpr.ONE, ZERO))))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
+        }
+    }
+
     @Test
     void oneRowOutsideTheTermsRefusesThePath() {
         double[] odd = {Double.NaN, 17, 0.5, -1};
