@@ -10,21 +10,22 @@ import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from random import Random
 
-from ..harness.api import Api
+from ..harness.api import Api, Outcome
 from ..harness.cluster import Cluster
 from ..harness.command import ROOT, CommandFailed
 from . import books
+from .descents import random_descent
 from .feedback import random_feedback
 from .joins import random_join
 from .loops import random_loop
 from .scripts import random_script
 from .shrink import shrink
 from .ties import random_tie
-from .verdict import Kind, Reference, Verdict, judge
+from .verdict import Kind, Reference, Verdict, judge, judge_proven
 
 # A family's generator, and how many of its consecutive seeds share a book.
 FAMILIES = {
@@ -33,6 +34,7 @@ FAMILIES = {
     "loops": (random_loop, 25),
     "ties": (random_tie, 50),
     "feedback": (random_feedback, 25),
+    "descents": (random_descent, 100),
 }
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
@@ -42,6 +44,7 @@ JOB_SECONDS = 300
 # On small data the planner would seldom take these by itself. A script names its own in a comment.
 PLANS = ("gram=centre", "gram=centre", "gram=sites", "gram=scan", "rows=fuse", "rows=keep", "rows=recompute")
 FORCED_SHARE = 0.25
+AHEAD, UNDER_PROOF = "ran ahead", "stepped its loop under a proof"
 
 
 @dataclass(frozen=True)
@@ -85,7 +88,16 @@ class Session:
             _connections[self.folder] = Cluster(self.folder).analyst(multiprocessing.current_process().pid)
         force = dict(re.findall(r"^# force (\w+)=(\w+)", script, re.MULTILINE)) | self.force
         outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, force=force)
-        return judge(reference or Reference(script), outcome)
+        route = self._route(outcome)
+        judged = judge_proven if route in (AHEAD, UNDER_PROOF) else judge
+        return replace(judged(reference or Reference(script), outcome), route=route)
+
+    def _route(self, outcome: Outcome) -> str:
+        if outcome.completed and outcome.stats.get("predicted_iterations"):
+            return AHEAD
+        logs = "".join(log.read_text() for log in self.folder.glob("nodes/coordinator-*/output.log"))
+        told = re.search(rf"{outcome.job.get('id')}#\d+ (step\w+ its loop [^(\n]*)", logs)
+        return re.sub(r"line \d+", "a line", told[1]) if told else ""
 
     def trial(self, name: str, script: str, verdict: Verdict) -> "Trial":
         """A finding goes to disk at once, and takes the place of no other: it may never come again."""
@@ -125,6 +137,7 @@ def script_of(family: str, seed: int) -> str:
     generator, per_book = FAMILIES[family]
     random = Random(f"plan {seed}")
     plan = f"# force {random.choice(PLANS)}\n" if random.random() < FORCED_SHARE else ""
+    plan = "# force loops=predict\n" if family == "descents" else plan
     return plan + generator(seed, books.book(seed // per_book))
 
 
@@ -134,7 +147,7 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
     for at in range(0, len(seeds), per_book * BOOKS_PER_CLUSTER):
         part = seeds[at : at + per_book * BOOKS_PER_CLUSTER]
         used = map(books.book, {seed // per_book for seed in part})
-        tables = ["codes", "labels", *books.FEATURES, *(books.MIXED if family in ("scripts", "joins") else ())]
+        tables = ["codes", "labels", *books.FEATURES, *(books.MIXED if family in ("scripts", "joins", "descents") else ())]
         tables += [books.AT_PARTNER + table for table in tables if family == "joins"]
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
             with multiprocessing.get_context("fork").Pool(
@@ -168,10 +181,11 @@ def _shrink(task: tuple[Session, Trial]) -> Trial:
 
 class Tally:
     def __init__(self):
-        self.kinds, self.stable = Counter(), 0
+        self.kinds, self.routes, self.stable = Counter(), Counter(), 0
 
     def add(self, verdict: Verdict) -> None:
         self.kinds[verdict.kind] += 1
+        self.routes[verdict.route] += 1
         self.stable += verdict.stable
 
     @property
@@ -188,6 +202,7 @@ class Tally:
         return "\n".join(
             [
                 *(f"{self.kinds[kind]:>8}  {kind.value}" for kind in Kind),
+                *(f"{count:>8}  {route}" for route, count in self.routes.most_common() if route),
                 f"{total} run, {self.returned} returned ({self.returned / max(total, 1):.1%}), "
                 f"{self.kinds[Kind.WRONG]} wrong, {self.kinds[Kind.BROKEN]} broken; "
                 f"{self.kinds[Kind.NEEDLESS]} of {self.stable} stable ones refused ({self.needless_share:.2%})",

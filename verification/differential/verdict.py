@@ -16,6 +16,8 @@ from .syntax import parse
 
 STABLE = 1e-12
 REORDERINGS = 6
+# Begins the names of a descent's own outputs. The errors of those beside it are measured, not proven.
+PROVEN_OUTPUT = "fit"
 PRIVACY_CODES = ("TOO_FEW_ROWS", "ROW_DATA_RELEASE", "CROSS_SITE_ROWS")
 
 
@@ -83,6 +85,7 @@ class Verdict:
     kind: Kind
     stable: bool
     detail: str = ""
+    route: str = ""  # what came of a try to prove its loop
 
 
 def judge(reference: Reference, outcome: Outcome) -> Verdict:
@@ -99,6 +102,19 @@ def judge(reference: Reference, outcome: Outcome) -> Verdict:
         is_own_fault = outcome.code == "SCRIPT_ERROR" and reference.noise > TOLERANCE
         return Verdict(Kind.UNSTABLE if is_own_fault else Kind.BROKEN, False, detail=detail)
     return Verdict(Kind.NEEDLESS if reference.is_stable else Kind.UNSTABLE, reference.is_stable, detail=detail)
+
+
+def judge_proven(reference: Reference, outcome: Outcome) -> Verdict:
+    """A proof promises more: that each output is within its own estimated error of the exact run."""
+    if not outcome.completed:
+        return judge(reference, outcome)
+    for name, bound in outcome.job["estimated_error"].items():
+        if name.startswith(PROVEN_OUTPUT):
+            error = relative_error(outcome.outputs[name], (reference.extended or {}).get(name, np.nan))
+            if not error <= bound:
+                return Verdict(Kind.WRONG, True, f"{name} is {error:.1e} from extended precision, not {bound:.1e}")
+    kind, detail = _judge_result(reference, outcome.outputs)
+    return Verdict(kind, kind != Kind.EXACT, detail)
 
 
 def _judge_result(reference: Reference, outputs: dict) -> tuple[Kind, str]:

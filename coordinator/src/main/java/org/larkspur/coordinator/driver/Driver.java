@@ -78,6 +78,9 @@ public final class Driver implements Engine {
                         int passes,
                         int evaluations,
                         int turns) -> {
+                    if (turns == 0) {
+                        LOG.info("{} stepped its loop under a proof", attempt);
+                    }
                     return resultOf(verdict, new JobResult.Prediction(passes, evaluations, turns));
                 }
                 case ProvenLoop.Outcome.GivenUp(String reason) ->
