@@ -34,7 +34,7 @@ FAMILIES = {
     "loops": (random_loop, 25),
     "ties": (random_tie, 50),
     "feedback": (random_feedback, 25),
-    "descents": (random_descent, 100),
+    "descents": (random_descent, 200),
 }
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)

@@ -1,6 +1,8 @@
 """Logistic descents that tempt the engine to prove them: many spellings, hostile rows, and awkward outputs."""
 
+from collections.abc import Sequence
 from random import Random
+from typing import TypeVar
 
 import numpy as np
 
@@ -9,6 +11,8 @@ from .books import BINARY, COIN, GRADE, IN_SEGMENT, POSITIVE, RARE, REAL, REGION
 from .draft import Draft, literal
 from .scripts import random_script
 from .ties import random_tie
+
+Option = TypeVar("Option")
 
 ONES = "matrix(1, rows=nrow(F), cols=1)"
 STANDARD = "(F - colMeans(F)) / colSds(F)"
@@ -151,12 +155,24 @@ OUTPUTS = (
     "colMeans(X * t(w))",
 )
 
+# A choice that holds one of these is mostly stepped or refused. It is drawn less often, so that most loops run ahead.
+SELDOM = (
+    *("-F", "F * 1e", "F + 1e", "colMins", "Z[, 1] ^ 2", f"codes[, {RARE}]", "0.05 + 0.9", "X / m", "3000", "+ 30"),
+    *("mean(y) / (1", "1e4 / size", "gappy", "mixed", "uneven", "!= old", "sum(g *", "!= 0", "g > 0", "1e6)", "^ 2)"),
+    *("X %*% old", "X %*% cbind", "mean(u *", "X * t(w)", "w) - y", "order(", "w > old"),
+)
+
+
+def _draw(random: Random, options: Sequence[Option]) -> Option:
+    weights = [0.12 if any(mark in str(option) for mark in SELDOM) else 1 for option in options]
+    return random.choices(options, weights)[0]
+
 
 def _rows(random: Random, draft: Draft) -> str:
     """Defines X, y, s, n, a weight u and an offset o. Returns the weight of the gradient, if it has one."""
     for table in ("features", "labels", "codes"):
         draft.table(table, draft.everyone)
-    table = random.choice([*["features"] * 8, *["unruly"] * 5, "gappy", *books.MIXED[:3], "uneven"])
+    table = _draw(random, [*["features"] * 8, *["unruly"] * 5, "gappy", *books.MIXED[:3], "uneven"])
     width = draft.value(draft.table(table, draft.everyone)).shape[1]
     draft.emit(f"F = {table}[, 1:{min(width, random.choice([2, 3, 4, 6, 10, 24]))}]")
     draft.emit(f"u = labels[, {WEIGHT}]; o = labels[, {POSITIVE}]")
@@ -165,9 +181,9 @@ def _rows(random: Random, draft: Draft) -> str:
     as_given = table in ("features", "unruly") and random.random() < 0.6
     if not as_given:
         draft.emit(f"F = {random.choice(UNITS)}; [Z, centres, spreads] = scale(F)")
-    draft.emit(f"X = {random.choice(AS_GIVEN if as_given else RESCALED)}")
-    draft.emit(f"y = {random.choice(LABELS)}; m = {random.choice(MASKS)}; n = nrow(X); d = ncol(X)")
-    cohort, weight = random.choice(COHORTS)
+    draft.emit(f"X = {_draw(random, AS_GIVEN if as_given else RESCALED)}")
+    draft.emit(f"y = {_draw(random, LABELS)}; m = {random.choice(MASKS)}; n = nrow(X); d = ncol(X)")
+    cohort, weight = _draw(random, COHORTS)
     draft.emit(f"{cohort}\ns = 2 * y - 1")
     return weight
 
@@ -185,19 +201,19 @@ def _descent(random: Random, book: Book) -> str:
     weight = _rows(random, draft)
     steepest = _steepest(draft, weight)
     rule = random.choice([PLAIN, PLAIN, HEAVY, NESTEROV])
-    point, update = random.choice(rule)
+    point, update = _draw(random, rule)
     momentum = random.choice([0.1, 0.5, 0.5, 0.8, 0.9, 0.9, 0.95, 0.99])
     edge = 2 + 2 * momentum if rule is HEAVY else 1.4 if rule is NESTEROV else 2
-    step = edge / steepest * random.choice([0.003, 0.03, 0.1, 0.1, 0.2, 0.3, 0.3, 0.5, 0.7, 0.85, 0.93, 1.02, 3])
-    turns = random.choice([8, 20, 35, 35, 50, 50, 80, 80, 150, 300])
+    step = edge / steepest * random.choice([*[0.003, 0.03, 0.05, 0.1, 0.2, 0.3] * 3, 0.5, 0.7, 0.85, 0.93, 1.02])
+    turns = random.choice([*[8, 12, 20, 35, 35, 50] * 3, 80, 150, 300])
     by = f" * {weight}" if weight else ""
-    residual, offset = random.choice(RESIDUALS), random.choice(OFFSETS)
+    residual, offset = random.choice(RESIDUALS), _draw(random, OFFSETS)
     is_carried = update == PLAIN[0][1] and random.random() < 0.15
     score = "carried" if is_carried else random.choice([*["X %*% at"] * 8, "rowSums(X * t(at))", "2 * (X %*% (at / 2))"])
     link = f"p = {random.choice(PROBABILITIES)}"
     # A loss may well count rows that add nothing to the gradient.
-    loss = f"sum({random.choice(LOSSES)}{random.choice([by] * 8 + ['', ' * m'])}) / n"
-    outputs = random.sample(OUTPUTS, random.choice([0, 0, 0, 1, 1]))
+    loss = f"sum({random.choice(LOSSES)}{random.choice([by] * 14 + ['', ' * m'])}) / n"
+    outputs = [_draw(random, OUTPUTS)] * (random.random() < 0.35)
     recording = ""
     if random.random() < 0.3:
         recording = f"loss = {loss}; losses[i, 1] = loss"
@@ -211,7 +227,7 @@ def _descent(random: Random, book: Book) -> str:
 {draft.text()}size = {literal(2 * steepest**0.5)}; step = {literal(step)}; b = {momentum}
 ridge = {literal(steepest * random.choice([1e-4, 0.01, 0.1]))}
 w = matrix(0, rows=d, cols=1); vel = w; total = w; spared = w + 1; spared[d, 1] = 0
-{random.choice(STARTS)}
+{_draw(random, STARTS)}
 before = w; carried = X %*% w; losses = matrix(0, rows={turns}, cols=1); last = 9; i = 0; go = 1
 while (i < {turns} & go == 1) {{
   i = i + 1; old = w; rate = {random.choice(RATES)}
@@ -220,7 +236,7 @@ while (i < {turns} & go == 1) {{
   {recording}
   {update}; total = total + w
   {"carried = carried - rate * (X %*% g)" * is_carried}
-  {random.choice(EVENTS).format(small=random.choice([0.03, 0.01, 1e-3, 1e-6, 1e-13]))}
+  {_draw(random, EVENTS).format(small=random.choice([0.03, 0.01, 1e-3, 1e-6, 1e-13]))}
 }}
 z = X %*% w{offset}; {link}
 {writes}
@@ -231,6 +247,6 @@ def random_descent(seed: int, book: Book) -> str:
     """Some come with another script, since a proof must then vouch for that one's outputs too."""
     random = Random(f"descent {seed}")
     parts = [_descent(random, book)]
-    if random.random() < 0.2:
+    if random.random() < 0.08:
         parts.insert(random.randrange(2), random.choice([random_tie, random_script])(seed, book))
     return "".join(parts)

@@ -64,7 +64,9 @@ public final class ModelQuestions {
 
     /** Makes the questions cover the aggregate too. Returns false if it is of another model, or of several groups of sites. */
     public boolean cover(LogisticAggregate aggregate) {
-        LogisticModel written = aggregate.model();
+        // A cohort names the dataset of its first operand, so y * log(p) and t(X) %*% r name two that have the same rows.
+        Cohort rows = new Cohort(model.cohort().base(), aggregate.model().cohort().filters());
+        LogisticModel written = aggregate.model().over(rows, value -> value);
         if (!rewrite(written).equals(model)) {
             return false;
         }
@@ -79,12 +81,23 @@ public final class ModelQuestions {
                 && !written.cohort().equals(model.cohort())
                 && (written.hasOffset()
                         || !rewrite(written.unweighted()).cohort().equals(model.cohort()))) {
+            if (!limited.equals(model) && !limited.equals(written)) {
+                return false;
+            }
             limited = written;
+        }
+        if ((aggregate.isLoss() && !weighsOnlyTheCohort(written)) || (hasLoss && !weighsOnlyTheCohort(limited))) {
+            return false;
         }
         return groups.together(RowExpr.datasetsOf(Stream.concat(
                         model.cohort().filters().stream(),
                         Stream.of(model.design(), model.label(), model.weight(), model.offset()))
                 .toList()));
+    }
+
+    /** A row that a mask has zeroed in the design adds nothing to a gradient, but log(2) to a loss. */
+    private boolean weighsOnlyTheCohort(LogisticModel written) {
+        return rules.apply(Stage.LOGICAL, written.someTotal(), _ -> {}).cohort().equals(model.cohort());
     }
 
     public boolean covers(LogisticAggregate aggregate) {

@@ -145,7 +145,7 @@ public final class Planner {
 
     /** A run that asks only what it will use, for a caller that answers some of that itself. */
     public Execution startUnplanned(Rounding rounding) {
-        return script.start(args, catalog, rounding, Speculation.OFF);
+        return script.startBrief(args, catalog, rounding);
     }
 
     /** Answers by the plan whatever the execution demands. */

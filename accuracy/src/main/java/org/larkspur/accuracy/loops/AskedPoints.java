@@ -21,6 +21,7 @@ final class AskedPoints {
     int add(Matrix point) {
         Unproved.unless(values.size() < PathPoints.MOST, "it may have more than " + PathPoints.MOST + " turns");
         Unproved.unless(Norms.of(point.values()) < 0x1p200, "its coefficients grow without bound");
+        Unproved.unless(values.isEmpty() || point.rows() == get(0).rows(), "its values decide which columns it fits");
         values.add(point);
         return values.size() - 1;
     }

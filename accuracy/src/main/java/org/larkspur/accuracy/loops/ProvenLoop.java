@@ -181,6 +181,7 @@ public final class ProvenLoop {
                 * (1 - loop.recurrence().momentum())
                 / asked.turns().size();
         Skeleton skeleton = Skeleton.of(asked.rows(order), Math.max(TIGHTEST_SKELETON, ofTurn / 2));
+        Unproved.unless(skeleton.basis().cols() > 0, "its coefficients never leave zero");
         Curvature rows = survey.curvature();
         double length = Norms.of(asked.get(asked.turns().getLast()).values());
         int exponent = Math.getExponent(

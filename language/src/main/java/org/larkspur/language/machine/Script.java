@@ -2,6 +2,7 @@ package org.larkspur.language.machine;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -53,6 +54,12 @@ public final class Script {
 
     public Execution start(Map<String, Object> args, Catalog catalog, Rounding rounding, Speculation speculation) {
         return new Run(program, args, new Datasets.Federated(catalog), rounding, speculation);
+    }
+
+    /** A run with a rehearsal's small allowance of time, for answers that may be made up and so may keep a loop from ending. */
+    public Execution startBrief(Map<String, Object> args, Catalog catalog, Rounding rounding) {
+        return new Run(
+                program, args, new Datasets.Federated(catalog), rounding, Speculation.OFF, Limits.REHEARSAL, Optional.empty());
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog) {

@@ -21,11 +21,19 @@ public record LogisticModel(Cohort cohort, RowExpr design, RowExpr label, RowExp
 
     /** Its gradient as an ordinary aggregate, at made-up coefficients. */
     public Fragment.Cross someGradient() {
-        RowExpr residual = design.times(Matrix.filled(design.cols(), 1, 0.5))
-                .zip(BinaryOp.ADD, offset)
-                .map(UnaryOp.SIGMOID)
-                .zip(BinaryOp.SUBTRACT, label);
+        RowExpr residual = someProbability().zip(BinaryOp.SUBTRACT, label);
         return new Fragment.Cross(cohort, design, residual.zip(BinaryOp.MULTIPLY, weight));
+    }
+
+    /** An aggregate that, like its loss, has a term for every row with a weight. */
+    public Fragment.Sums someTotal() {
+        return new Fragment.Sums(cohort, someProbability().zip(BinaryOp.MULTIPLY, weight));
+    }
+
+    private RowExpr someProbability() {
+        return design.times(Matrix.filled(design.cols(), 1, 0.5))
+                .zip(BinaryOp.ADD, offset)
+                .map(UnaryOp.SIGMOID);
     }
 
     public LogisticModel unweighted() {

@@ -1,0 +1,45 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
+
+/** Scripts that tempt a try at a proof to return a wrong result, or to fail a job that is fine when stepped. */
+class ProvenLoopTrapsTest {
+    private static final String FIT = "for (i in 1:40) { B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n }\n";
+    private static final String LOSS = "(log(1 + exp(X %*% B)) - y * (X %*% B))";
+
+    private final Scripts scripts = new Scripts(new MemoryConsortium().atLenders("D", DescentsTest.loans()), """
+            D = read('D'); X = D[, 1:8]; y = D[, 9]; weight = D[, 11]; m = weight > 0.8; n = nrow(X); B = matrix(0, 8, 1)
+            """);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "X = X * m; y = y * m; FIT B = mean(LOSS)",
+                "X = X * m; FIT B = sum(LOSS * m) / sum(LOSS)",
+                "X = X * m; for (i in 1:40) { e = exp(X %*% B - weight); B = B - 0.2 * t(X) %*% (e / (1 + e) - y) / n }\n"
+                        + "z = X %*% B - weight; l = log(1 + exp(z)) - y * z; B = sum(l * m) / sum(l)",
+            })
+    void aLossCountsRowsThatAMaskHasZeroed(String script) throws InterruptedException {
+        assertRight(script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "y = 0 * y + 0.5; FIT B = B + 1",
+                "FIT if (max(abs(B)) < 10) { X = X[, 1:3]; B = B[1:3, ]; B = mean(LOSS) }",
+            })
+    void aPathThatTheTraceDidNotForeseeFailsNoJob(String script) throws InterruptedException {
+        assertRight(script);
+    }
+
+    private void assertRight(String sketch) throws InterruptedException {
+        String script = sketch.replace("FIT", FIT).replace("LOSS", LOSS);
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, Scripts.PREDICTED)))
+                .isLessThan(1e-10);
+    }
+}
