@@ -2,6 +2,7 @@
 
 python3 -m verification.differential scripts --count 5000 --first 0
 python3 -m verification.differential loops --count 500
+python3 -m verification.differential descents --count 500
 python3 -m verification.differential replay FILE...
 """
 

@@ -24,6 +24,7 @@ GROUPS = {
         "joins": {"test_no_script_on_a_partners_columns_gets_a_wrong_answer"},
         "loops": {"test_no_loop_gets_a_wrong_answer"},
         "predicted-loops": {"test_no_loop_that_asks_to_be_predicted_gets_a_wrong_answer"},
+        "descents": {"test_each_descent_that_runs_ahead_is_within_its_bound"},
         "feedback": {"test_no_loop_with_hidden_feedback_gets_a_wrong_answer"},
     },
     "tools": {

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from ...differential import books, peer
-from ...differential.campaign import Engine, Tally, trials
+from ...differential.campaign import AHEAD, Engine, Tally, trials
 from ...differential.verdict import Kind
 from ...harness import systemds
 from ...harness.error import TOLERANCE
@@ -69,6 +69,11 @@ def test_no_loop_gets_a_wrong_answer(seeds):
 def test_no_loop_that_asks_to_be_predicted_gets_a_wrong_answer(seeds):
     few = seeds[-(len(seeds) // SCRIPTS_PER_LOOP) :]
     assert campaign("loops", few, loops="predict").returned > 0.4 * len(few)
+
+
+def test_each_descent_that_runs_ahead_is_within_its_bound(seeds):
+    few = seeds[: len(seeds) // SCRIPTS_PER_LOOP]
+    assert campaign("descents", few).routes[AHEAD] > 0.15 * len(few)
 
 
 def test_no_loop_with_hidden_feedback_gets_a_wrong_answer(seeds):

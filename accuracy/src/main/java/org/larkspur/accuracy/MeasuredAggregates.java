@@ -6,7 +6,12 @@ import java.util.function.Function;
 import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.language.Demand;
+import org.larkspur.language.Progress;
+import org.larkspur.language.RangeObserver;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.PlannedRun;
 
@@ -26,10 +31,35 @@ public final class MeasuredAggregates {
     public static Optional<MeasuredAggregates> of(
             Function<Rounding, PlannedRun> start, ReplySource source, double tolerance) throws InterruptedException {
         RangeVerification verification = new RangeVerification(start, source);
-        return new CheckedRun(verification::start, verification::answer, MIRRORED_PAIR, false)
-                .verdict(tolerance)
-                .filter(AccuracyVerdict.Vouched.class::isInstance)
-                .map(_ -> new MeasuredAggregates(verification, tolerance));
+        boolean measured = new CheckedRun(verification::start, verification::answer, MIRRORED_PAIR, false)
+                        .verdict(tolerance)
+                        .filter(AccuracyVerdict.Vouched.class::isInstance)
+                        .isPresent()
+                && verification.confirmsWholeSums(tolerance, ranges -> new BesideLoop(ranges, verification.history()));
+        return measured ? Optional.of(new MeasuredAggregates(verification, tolerance)) : Optional.empty();
+    }
+
+    /** Gives no range to the loop's own aggregates, which are made up in these runs. */
+    private record BesideLoop(RangeObserver ranges, AggregateHistory history) implements RangeObserver {
+        @Override
+        public boolean proves() {
+            return false;
+        }
+
+        @Override
+        public void broadcasts(RangedMatrix value, Optional<Matrix> errors) {
+            ranges.broadcasts(value, errors);
+        }
+
+        @Override
+        public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
+            return history.hasMeasured(aggregate)
+                    ? ranges.aggregate(aggregate, answer, place)
+                    : RangedMatrix.exact(answer);
+        }
+
+        @Override
+        public void writes(Progress.Output output, RangedMatrix value) {}
     }
 
     /** Returns false if the demand is not one of them. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.accuracy.ranges.Assumptions;
@@ -138,6 +139,25 @@ final class RangeVerification {
                         .allMatch(one -> findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
     }
 
+    /**
+     * No run moves a sum that came out whole, so none has measured what that does to later aggregates. Returns false if it may
+     * matter to one, and the sites say that such a sum is rounded.
+     *
+     * @param adapter fits the ranges to the script that is replayed
+     */
+    boolean confirmsWholeSums(double tolerance, UnaryOperator<RangeObserver> adapter) throws InterruptedException {
+        MeasuredRanges kinked = withKinkedWholeSums(tolerance);
+        if (replay(adapter.apply(kinked)).isEmpty()) {
+            return false;
+        }
+        List<WantedCheck> sums = kinked.passedOnAKink() ? kinked.wholeSums() : List.of();
+        return withFinding(Finding.REFUTED, sums, ask(sums)).isEmpty();
+    }
+
+    private MeasuredRanges withKinkedWholeSums(double tolerance) {
+        return measured(tolerance, Assumptions.FIRST.withKinksIn(_ -> true), _ -> Finding.UNKNOWN);
+    }
+
     /** Whether the last review has trusted a recipe that may have a kink, and that the sites have not checked. */
     boolean leftAHazardUnchecked() {
         return leftAHazardUnchecked;
@@ -169,8 +189,7 @@ final class RangeVerification {
     /** Whether it would matter if the sums that came out whole were not exact. No site is asked. */
     private boolean magnifiesWholeSums(double tolerance) {
         try {
-            Optional<Progress.Finished> _ =
-                    replay(measured(tolerance, Assumptions.FIRST.withKinksIn(_ -> true), _ -> Finding.UNKNOWN));
+            Optional<Progress.Finished> _ = replay(withKinkedWholeSums(tolerance));
             return !forks.isEmpty();
         } catch (LarkspurException failure) {
             LarkspurException _ = ifRounding(failure);

@@ -64,8 +64,10 @@ public final class ModelQuestions {
 
     /** Makes the questions cover the aggregate too. Returns false if it is of another model, or of several groups of sites. */
     public boolean cover(LogisticAggregate aggregate) {
-        // A cohort names the dataset of its first operand, so y * log(p) and t(X) %*% r name two that have the same rows.
-        Cohort rows = new Cohort(model.cohort().base(), aggregate.model().cohort().filters());
+        // A cohort names the dataset of its first operand, so y * log(p) and t(X) %*% r name two that have the same
+        // rows.
+        Cohort rows =
+                new Cohort(model.cohort().base(), aggregate.model().cohort().filters());
         LogisticModel written = aggregate.model().over(rows, value -> value);
         if (!rewrite(written).equals(model)) {
             return false;

@@ -16,7 +16,6 @@ import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
-import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;

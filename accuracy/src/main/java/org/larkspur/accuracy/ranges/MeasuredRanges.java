@@ -67,6 +67,7 @@ public final class MeasuredRanges implements RangeObserver {
     private final Map<AggregateHistory.Kind, Turns> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
     private boolean leftAHazardUnchecked;
+    private boolean passedOnAKink;
 
     /**
      * @param parts gives the sums that are checked in place of an aggregate over several groups of sites
@@ -93,6 +94,11 @@ public final class MeasuredRanges implements RangeObserver {
     /** Whether it met a recipe with a jump, a clamp, a pole or an edge that the sites have not checked. */
     public boolean leftAHazardUnchecked() {
         return leftAHazardUnchecked;
+    }
+
+    /** Whether the kink of a broadcast value has widened an aggregate beyond what the runs measured. */
+    public boolean passedOnAKink() {
+        return passedOnAKink;
     }
 
     /** The checks that would tell whether the sums that came out whole are exact. */
@@ -143,6 +149,7 @@ public final class MeasuredRanges implements RangeObserver {
                 ? Hazard.SMOOTH
                 : nearPole || (turns.isFirst() && wanted.size() < FEW_CHECKS) ? Hazard.CURVE : Hazard.CLAMP;
         if (check.isPresent() && !mayTrust(check.get(), place, mildestChecked)) {
+            passedOnAKink = true;
             return RangedMatrix.anything(answer);
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
@@ -170,6 +177,7 @@ public final class MeasuredRanges implements RangeObserver {
                 double kink = kinked && !place.inLoop() ? allowance.values()[cell] : 0;
                 if (value == 0 && radius == 0 && onWholeSums.isPresent()) {
                     double reach = WholeSums.reachInto(onWholeSums.get(), cell);
+                    passedOnAKink |= reach > 0;
                     kink += neverNegative ? reach * reach : reach;
                 }
                 ranges.full(cell, new Range(Math.max(least, value - radius - kink), value + radius + kink));

@@ -2,16 +2,21 @@ package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
+import org.larkspur.algebra.ErrorCode;
 
 /** Scripts that tempt a try at a proof to return a wrong result, or to fail a job that is fine when stepped. */
 class ProvenLoopTrapsTest {
     private static final String FIT = "for (i in 1:40) { B = B - 0.2 * t(X) %*% (sigmoid(X %*% B) - y) / n }\n";
     private static final String LOSS = "(log(1 + exp(X %*% B)) - y * (X %*% B))";
 
-    private final Scripts scripts = new Scripts(new MemoryConsortium().atLenders("D", DescentsTest.loans()), """
+    private final MemoryConsortium consortium = new MemoryConsortium()
+            .atLenders("D", DescentsTest.loans())
+            .atLenders("E", Scripts.table(2, (row, col) -> col == 0 ? row % 3 / 2 : 0.1));
+    private final Scripts scripts = new Scripts(consortium, """
             D = read('D'); X = D[, 1:8]; y = D[, 9]; weight = D[, 11]; m = weight > 0.8; n = nrow(X); B = matrix(0, 8, 1)
             """);
 
@@ -35,6 +40,29 @@ class ProvenLoopTrapsTest {
             })
     void aPathThatTheTraceDidNotForeseeFailsNoJob(String script) throws InterruptedException {
         assertRight(script);
+    }
+
+    @Test
+    void aLossMayBeginWithALabelFromAnotherDataset() throws InterruptedException {
+        String script = "E = read('E'); y = E[, 1];" + FIT
+                + "p = sigmoid(X %*% B); B = -mean(y * log(p) + (1 - y) * log(1 - p))";
+        assertThat(scripts.result(script, Scripts.PREDICTED).prediction().iterations())
+                .isEqualTo(40);
+    }
+
+    @Test
+    void aWholeSumOfFractionsIsNotTakenForExact() {
+        scripts.assertFails(
+                FIT + "E = read('E'); gap = sum(E[, 2]) - n / 10; B = mean(weight * (3 + gap * 1e9))",
+                ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** Made-up values can keep a loop from ever ending. */
+    @Test
+    void aTryHasFewOperationsToSpend() throws InterruptedException {
+        String script = FIT + "k = 0; while (k < 200000) { k = k + 1 }; B = B * k";
+        assertThat(scripts.result(script, Scripts.PREDICTED).prediction().iterations())
+                .isZero();
     }
 
     private void assertRight(String sketch) throws InterruptedException {

@@ -59,7 +59,13 @@ public final class Script {
     /** A run with a rehearsal's small allowance of time, for answers that may be made up and so may keep a loop from ending. */
     public Execution startBrief(Map<String, Object> args, Catalog catalog, Rounding rounding) {
         return new Run(
-                program, args, new Datasets.Federated(catalog), rounding, Speculation.OFF, Limits.REHEARSAL, Optional.empty());
+                program,
+                args,
+                new Datasets.Federated(catalog),
+                rounding,
+                Speculation.OFF,
+                Limits.REHEARSAL,
+                Optional.empty());
     }
 
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog) {
