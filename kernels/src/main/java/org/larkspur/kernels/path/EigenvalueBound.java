@@ -1,13 +1,12 @@
 package org.larkspur.kernels.path;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.CoarseBounds;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
-import org.larkspur.kernels.dense.Solvers;
 
 /** A certified upper bound on the largest eigenvalue of a matrix of cross products. */
 public final class EigenvalueBound {
@@ -49,13 +48,29 @@ public final class EigenvalueBound {
         return length;
     }
 
+    /** Cholesky's elimination, of which only the pivots' signs are wanted. A general solver also balances and copies. */
     private static boolean exceedsAll(Matrix gram, double bound) {
-        try {
-            Solvers.cholesky(
-                    Cellwise.tabulate(gram.rows(), gram.rows(), (i, j) -> (i == j ? bound : 0) - gram.get(i, j)));
-            return true;
-        } catch (LarkspurException notDefinite) {
-            return false;
+        int size = gram.rows();
+        double[][] lower = new double[size][];
+        for (int row = 0; row < size; row++) {
+            lower[row] = Arrays.copyOfRange(gram.values(), row * size, row * size + row + 1);
+            lower[row][row] -= bound;
+        }
+        for (int last = size - 1; last >= 0; last--) {
+            double[] pivotRow = lower[last];
+            if (!(pivotRow[last] < 0)) {
+                return false;
+            }
+            for (int row = 0; row < last; row++) {
+                subtract(lower[row], pivotRow, pivotRow[row] / pivotRow[last]);
+            }
+        }
+        return true;
+    }
+
+    private static void subtract(double[] row, double[] other, double times) {
+        for (int col = 0; col < row.length; col++) {
+            row[col] -= times * other[col];
         }
     }
 }
