@@ -143,7 +143,7 @@ abstract sealed class PathSum implements Summation {
         private final List<PathRecount.Doubt> doubts;
         private PathRecount total;
 
-        private record Found(PathRecount counts) implements Findings {}
+        private record Counted(PathRecount counts) implements Findings {}
 
         Exact(Rules rules, PathRows rows, List<PathRecount.Doubt> doubts) {
             super(rules, rows);
@@ -188,12 +188,12 @@ abstract sealed class PathSum implements Summation {
 
         @Override
         public Findings findings() {
-            return new Found(total());
+            return new Counted(total());
         }
 
         @Override
         public void absorb(Findings findings) {
-            total().merge(((Found) findings).counts());
+            total().merge(((Counted) findings).counts());
         }
 
         @Override

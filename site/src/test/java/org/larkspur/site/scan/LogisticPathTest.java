@@ -150,7 +150,7 @@ class LogisticPathTest {
                 100,
                 (_, col) -> col % 6 == 0
                         ? Math.exp(random.nextGaussian())
-                        : col % 6 == 1 ? random.nextInt(4) / 3 : col == 2 ? 4 : random.nextGaussian())) {
+                        : col % 6 == 1 ? Math.floorDiv(random.nextInt(4), 3) : col == 2 ? 4 : random.nextGaussian())) {
             RowExpr design = standardized(lender.read(LOANS));
             Matrix path = Descents.path(
                     PlainEvaluator.rows(design, lender.data()), lender.data().get(LABELS), 150, 0.05, 0.5);
