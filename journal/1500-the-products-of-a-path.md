@@ -35,7 +35,7 @@ taken at half the peak. The runs were not alternated, and differ by a fifth amon
 | 300 points of rank 36, AVX-512 | 2,040 | 3,480 to 4,060 | 3,810 to 4,230 | 3,140 to 4,130 |
 | 300 points of rank 36, AVX2 | 4,230 | 7,290 to 8,010 | 5,730 to 6,510 | not timed |
 
-The products take about 60% of a whole path's time. The sigmoids take 5%, so the library's exponential was kept.
+The products take about 60% of a whole path's time. A row's 300 sigmoids take 160 ns at best, or 290 under AVX2. That is a tenth at most, so the library's exponential was kept.
 
 **Open.** One point costs 230 to 280 ns, mostly for the copy, and such jobs are not stacked. Rows of zero weight cost as much as any.
 An aligned buffer outside the heap should make the copy and the dot products cheaper, and was not tried.

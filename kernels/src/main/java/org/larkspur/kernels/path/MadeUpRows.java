@@ -11,7 +11,7 @@ import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.scan.VectorFunctions;
 
 /**
- * Makes up the rows that a {@link Skeleton} is fitted to. The last digits of the gradients show which curves the skeleton
+ * Makes up the rows that a {@link ResidualSkeleton} is fitted to. The last digits of the gradients show which curves the skeleton
  * spans, so none may be a real row's. A made-up row's scores are the mean of a sample's, plus a random mixture of all the
  * sample's deviations, each scaled to the same length so that no outlier stands out.
  */

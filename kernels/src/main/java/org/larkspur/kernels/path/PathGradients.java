@@ -3,7 +3,7 @@ package org.larkspur.kernels.path;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
 
 /**
- * The gradients at every point of a path. The first rows are added in full, and suggest a {@link Skeleton}. From then on
+ * The gradients at every point of a path. The first rows are added in full, and suggest a {@link ResidualSkeleton}. From then on
  * only the rows that it does not fit are.
  */
 public final class PathGradients {
@@ -13,7 +13,7 @@ public final class PathGradients {
     private transient volatile Shortcut shortcut;
     private long fittedRows;
 
-    private record Shortcut(Skeleton skeleton, ProductSums sums) {}
+    private record Shortcut(ResidualSkeleton skeleton, ProductSums sums) {}
 
     public PathGradients(PathShape shape) {
         this.shape = shape;
@@ -40,7 +40,7 @@ public final class PathGradients {
         MadeUpRows open = sample;
         if (open != null && open.completedBy(batch.losses, batch.rows)) {
             sample = null;
-            shortcut = Skeleton.of(open.probabilities(), shape.terms().misfit(), shape.mostSkeletonRank())
+            shortcut = ResidualSkeleton.of(open.probabilities(), shape.terms().misfit(), shape.mostSkeletonRank())
                     .map(skeleton -> new Shortcut(skeleton, new ProductSums(skeleton.rank(), shape.stride())))
                     .orElse(null);
         }
@@ -74,7 +74,7 @@ public final class PathGradients {
 
     /** One thread's rows from the moment that there is a skeleton. Those that it does not fit wait until they fill a batch. */
     private final class Fitting {
-        private final Skeleton.Fit fit;
+        private final ResidualSkeleton.Fit fit;
         private final ProductSums.Part fitted;
         private final ProductSums.Part inFull;
         private final PointValues coefficients;

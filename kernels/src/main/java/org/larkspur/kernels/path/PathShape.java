@@ -31,7 +31,7 @@ public record PathShape(PathPoints points, PathTerms terms, int[] places, int wi
         return Math.ceilDiv(width, BatchProducts.WIDTH) * BatchProducts.WIDTH;
     }
 
-    /** The highest rank at which a {@link Skeleton} saves a fifth of the plain product, or 0 if none is likely to. */
+    /** The highest rank at which a {@link ResidualSkeleton} saves a fifth of the plain product, or 0 if none is likely to. */
     int mostSkeletonRank() {
         int most = (int) (0.8 * count() * width / (count() + width));
         return terms.misfit() > 0 && count() >= FEWEST_POINTS_OF_A_SKELETON && most >= 2 * LIKELY_FURTHER_RANK

@@ -22,7 +22,7 @@ import org.larkspur.kernels.dense.Cellwise;
  * the nodes of those found before it, and is nowhere above 1 in magnitude. So a row's coefficients follow from its
  * residuals at the nodes, and fall off quickly. The curves are kept last first, so that sums begin with their small terms.
  */
-final class Skeleton {
+final class ResidualSkeleton {
     /** A row's coefficients may add up to this much, which bounds what their sums lose to rounding. */
     private static final double MOST_COEFFICIENTS = 2;
 
@@ -44,7 +44,7 @@ final class Skeleton {
 
     private final Factor factor;
 
-    private Skeleton(List<Integer> nodes, List<double[]> curves) {
+    private ResidualSkeleton(List<Integer> nodes, List<double[]> curves) {
         this.nodes = nodes.stream().mapToInt(node -> node).toArray();
         this.curves =
                 Cellwise.tabulate(curves.getFirst().length, curves.size(), (point, curve) -> curves.get(curve)[point]);
@@ -56,7 +56,7 @@ final class Skeleton {
      *
      * @param examples some rows' probabilities at every point, which are overwritten
      */
-    static Optional<Skeleton> of(double[][] examples, double misfit, int mostRank) {
+    static Optional<ResidualSkeleton> of(double[][] examples, double misfit, int mostRank) {
         List<Integer> nodes = new ArrayList<>();
         List<double[]> curves = new ArrayList<>();
         // A constant curve takes up the label.
@@ -76,7 +76,7 @@ final class Skeleton {
                 }
             }
             if (largest <= Math.max(NOISE, SHARE_OF_MISFIT * misfit)) {
-                return Optional.of(new Skeleton(nodes, curves));
+                return Optional.of(new ResidualSkeleton(nodes, curves));
             }
             node = 0;
             while (Math.abs(worst[node]) < largest) {
