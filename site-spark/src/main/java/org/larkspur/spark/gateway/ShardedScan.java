@@ -11,16 +11,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.ScanGauges;
-import org.larkspur.site.scan.ServiceClass;
 import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.scan.WorkerGauges;
+import org.larkspur.site.scheduler.ServiceLevel;
+import org.larkspur.site.scheduler.SharingPolicy;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.spark.wire.CancellableWait;
 import org.larkspur.spark.wire.GatewayEndpoint;
@@ -40,6 +43,7 @@ public final class ShardedScan implements Scan {
     private static final int MOST_JOBS_PER_BATCH = 3;
 
     private static final int MOST_CONSUMERS_IN_BATCH = 512;
+    private static final long MOST_FLOPS_BATCHED = 1 << 17;
     private static final Duration FIRST_GAP = Duration.ofMillis(3);
     private static final long BYTES_PER_SHARD = 32L << 20;
 
@@ -53,9 +57,13 @@ public final class ShardedScan implements Scan {
     private final BlockServer blockServer;
     private final Cluster cluster;
 
-    /** A Spark job ends with its last consumer, so only consumers of one class share one. */
-    private final Map<ServiceClass, BatchDispatcher> dispatchers = new EnumMap<>(ServiceClass.class);
+    /** A Spark job ends with its last consumer, so only consumers of one level share one. */
+    private final Map<ServiceLevel, BatchDispatcher> dispatchers = new EnumMap<>(ServiceLevel.class);
 
+    /** For a consumer that may leave early, or is so heavy that it may wait for memory. */
+    private final BatchDispatcher singly = new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::runBatch);
+
+    private final SharingPolicy<KeptValues> policy = new SharingPolicy<>(System::nanoTime, KeptValues::closed);
     private final AtomicLong passesAtWorkers = new AtomicLong();
     private final AtomicLong passesInGateway = new AtomicLong();
     private volatile boolean closed;
@@ -74,13 +82,10 @@ public final class ShardedScan implements Scan {
         this.registry = new WorkerRegistry(workers, nanos);
         this.balance = new ShardBalancer(workers.size(), nanos, registrations::keepOnlyIn);
         this.blockServer = new BlockServer(store, registry, registrations);
-        for (ServiceClass service : ServiceClass.values()) {
+        for (ServiceLevel level : ServiceLevel.values()) {
             dispatchers.put(
-                    service,
-                    service == ServiceClass.HEAVY
-                            ? new BatchDispatcher(1, Duration.ZERO, BYTES_PER_SHARD, this::runBatch)
-                            : new BatchDispatcher(
-                                    MOST_CONSUMERS_IN_BATCH, FIRST_GAP, STACKED_BYTES_PER_SHARD, this::runBatch));
+                    level,
+                    new BatchDispatcher(MOST_CONSUMERS_IN_BATCH, FIRST_GAP, STACKED_BYTES_PER_SHARD, this::runBatch));
         }
         this.cluster = cluster.apply(blockServer);
     }
@@ -92,15 +97,26 @@ public final class ShardedScan implements Scan {
         }
         CompletableFuture<PassResult> done = new CompletableFuture<>();
         try {
-            // A heavy consumer has a Spark job to itself, since it may wait for memory. So has one that may leave
-            // early.
-            ServiceClass service = shardable.brief() ? ServiceClass.HEAVY : ServiceClass.of(request, cohort, consumer);
+            ServiceLevel level = charge(request, cohort, consumer);
+            BatchDispatcher dispatcher =
+                    shardable.brief() || consumer.flopsPerRow() > MOST_FLOPS_BATCHED ? singly : dispatchers.get(level);
             RemoteAttempts.Registration registration = registrations.admit(request.kept(), balance.cut());
-            dispatchers.get(service).add(new WaitingConsumer<>(registration, request, cohort, shardable, done));
+            dispatcher.add(new WaitingConsumer<>(registration, request, cohort, shardable, done));
         } catch (RuntimeException | Error e) {
             done.completeExceptionally(e);
         }
         return done;
+    }
+
+    /** The gateway needs only the level. Each worker shares out its own threads. */
+    private synchronized ServiceLevel charge(Request request, Cohort cohort, ScanConsumer consumer) {
+        var place = policy.enter(request.chargedTo(), cohort.base(), consumer.flopsPerRow());
+        policy.leave(place);
+        return place.lane().level();
+    }
+
+    private Stream<BatchDispatcher> allDispatchers() {
+        return Stream.concat(Stream.of(singly), dispatchers.values().stream());
     }
 
     @Override
@@ -111,10 +127,7 @@ public final class ShardedScan implements Scan {
     @Override
     public ScanGauges including(ScanGauges gauges) {
         return registry.including(
-                gauges,
-                dispatchers.values().stream()
-                        .mapToInt(BatchDispatcher::consumers)
-                        .sum());
+                gauges, allDispatchers().mapToInt(BatchDispatcher::consumers).sum());
     }
 
     @Override
@@ -232,7 +245,7 @@ public final class ShardedScan implements Scan {
     @Override
     public void close() {
         closed = true;
-        dispatchers.values().forEach(BatchDispatcher::close);
+        allDispatchers().forEach(BatchDispatcher::close);
         cluster.close();
         own.close();
     }

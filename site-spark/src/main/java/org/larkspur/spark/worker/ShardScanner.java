@@ -25,7 +25,7 @@ import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.Shard;
 import org.larkspur.site.memory.SpillDisk;
-import org.larkspur.site.scan.SharedScan;
+import org.larkspur.site.scheduler.SharedScan;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.spark.wire.CancellableWait;
 import org.larkspur.spark.wire.GatewayCall;

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -40,9 +39,9 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanGauges;
-import org.larkspur.site.scan.SharedScan;
 import org.larkspur.site.scan.SlowPaths;
 import org.larkspur.site.scan.WorkerGauges;
+import org.larkspur.site.scheduler.SharedScan;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Snapshot;
 
@@ -119,7 +118,6 @@ public final class Evaluator implements AutoCloseable {
                     if (request.cancelled() || closed) {
                         throw new CancellationException();
                     }
-                    kept.setRebuilding(Stream.of(verdicts).anyMatch(Verdict.Forgotten.class::isInstance));
                     return List.of(verdicts);
                 });
     }

@@ -91,11 +91,6 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
         return fine.program().flopsPerRow() + group.flopsPerRow();
     }
 
-    @Override
-    public boolean checksEarlierSteps() {
-        return true;
-    }
-
     /** The first accumulator to finish becomes the total, which so needs no memory of its own. */
     @Override
     public long bytesPerAccumulator() {

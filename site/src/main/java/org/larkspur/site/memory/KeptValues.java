@@ -19,10 +19,7 @@ public final class KeptValues {
     private final Map<KeptName, KeptValue> held = new HashMap<>();
     private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet();
     private long steps;
-    private volatile Drafts latest;
     private volatile boolean closed;
-    private volatile boolean rebuilding;
-    private volatile boolean onlyTinyPasses = true;
     private volatile Object leader = new Object();
 
     /** What the attempt holds once so many steps have ended. */
@@ -42,9 +39,7 @@ public final class KeptValues {
     }
 
     public Drafts newDrafts() {
-        Drafts drafts = new Drafts();
-        latest = drafts;
-        return drafts;
+        return new Drafts();
     }
 
     /** Drafts that take no value. */
@@ -66,39 +61,11 @@ public final class KeptValues {
         }
     }
 
-    /** How many of the attempt's steps have ended. */
-    public synchronized long steps() {
-        return steps;
-    }
-
-    /** Whether its last step recalled a value that was gone, so that the next brings the recipe. */
-    public boolean isRebuilding() {
-        return rebuilding;
-    }
-
-    public void setRebuilding(boolean valueWasGone) {
-        rebuilding = valueWasGone;
-    }
-
-    /** By this the scan tells a short job's rebuild, or its check of ranges, from a long one's. */
-    public boolean hadOnlyTinyPasses() {
-        return onlyTinyPasses;
-    }
-
-    public void noteCostlierPass() {
-        onlyTinyPasses = false;
-    }
-
-    /** Whether its latest step has ended. */
-    public boolean isBetweenSteps() {
-        return latest == null || latest.settled;
-    }
-
     public boolean closed() {
         return closed;
     }
 
-    /** Cancels the steps under way. What is held stays, and so does the count of steps, by which the scan tells a long job. */
+    /** Cancels the steps under way. What is held stays. */
     public void supersedeSteps() {
         leader = new Object();
     }

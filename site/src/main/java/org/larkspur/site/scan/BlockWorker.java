@@ -14,7 +14,7 @@ import org.larkspur.site.store.Table;
  * One thread's work on one block, tile by tile. While a tile is in the cache, all the consumers' products are taken, then
  * their steps run, and then their sums are taken.
  */
-final class BlockWorker implements AutoCloseable {
+public final class BlockWorker implements AutoCloseable {
 
     /** Any more are paid for by their consumers, and must not outlast them. */
     private static final int TILES_KEPT = 32;
@@ -27,19 +27,18 @@ final class BlockWorker implements AutoCloseable {
     private List<ScanTask.Slot> arranged = List.of();
 
     private boolean showsRate;
-    private long lastCopyNanos;
 
     /** The consumers that have the same {@link ScanConsumer#derivedTable}, or none, by cohort. */
     private record Section(List<Group> groups, List<TableStacks> stacks) {}
 
-    BlockWorker(ScanMeter meter, DiskWatch disks) {
+    public BlockWorker(ScanMeter meter, DiskWatch disks) {
         this.cache = new TileCache(disks);
         this.allRows = new Tile(cache);
         this.meter = meter;
     }
 
-    /** Returns the bytes that were read. */
-    long sweep(int block, List<ScanTask.Slot> slots) {
+    /** Returns the nanoseconds that went on reading, with any wait for the disk. */
+    public long sweep(int block, List<ScanTask.Slot> slots) {
         long start = System.nanoTime();
         ScanTask any = slots.getFirst().task();
         List<ScanTask.Slot> active = open(slots);
@@ -56,24 +55,20 @@ final class BlockWorker implements AutoCloseable {
             active.forEach(slot -> slot.task().fail(e));
             forgetConsumers();
         }
-        lastCopyNanos = cache.copyNanos();
-        return cache.endBlock(meter);
-    }
-
-    /** How long the last block took to read, with any wait for the disk. */
-    long lastCopyNanos() {
-        return lastCopyNanos;
+        long reading = cache.copyNanos();
+        cache.endBlock(meter);
+        return reading;
     }
 
     /** Lets go of the last consumers, whose memory is given back when their passes end. */
-    void forgetConsumers() {
+    public void forgetConsumers() {
         sections.clear();
         tiles.subList(Math.min(tiles.size(), TILES_KEPT), tiles.size()).clear();
         arranged = List.of();
     }
 
     /** See {@link TileCache#fit}. */
-    void fit(BufferNeeds needed, long limit) {
+    public void fit(BufferNeeds needed, long limit) {
         cache.fit(needed, limit);
     }
 

@@ -83,7 +83,7 @@ public final class BufferNeeds {
         copy(other.scratchCols);
     }
 
-    long bytes() {
+    public long bytes() {
         long bytes = derivedPanels() * bytesOfADerivedPanel() + scratchBytes();
         for (Table table : tables) {
             bytes += blockBytes(table.cols()) + (hasPanel(table.cols()) ? panelBytes(table.cols()) : 0);

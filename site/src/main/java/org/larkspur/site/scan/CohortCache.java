@@ -9,7 +9,7 @@ import org.larkspur.site.memory.Allowance;
 import org.larkspur.site.memory.CohortName;
 
 /** The rows of recent cohorts, one bit each, within a quarter of the memory budget. The least recently used go first. */
-final class CohortCache {
+public final class CohortCache {
     private static final int SHARE_OF_BUDGET = 4;
     private static final int ENTRY_BYTES = 1024;
 
@@ -40,7 +40,7 @@ final class CohortCache {
         }
     }
 
-    CohortCache(Allowance budget) {
+    public CohortCache(Allowance budget) {
         this.budget = budget;
     }
 

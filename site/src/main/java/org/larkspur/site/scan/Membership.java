@@ -9,7 +9,7 @@ import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.site.memory.CohortName;
 
 /** How one pass knows its cohort's rows: they are all the rows, or are in the cache, or are surveyed on the way. */
-final class Membership {
+public final class Membership {
     private final CohortCache cache;
     private final Optional<CohortCache.Entry> entry;
     private final Optional<CohortSurvey> survey;
@@ -26,7 +26,7 @@ final class Membership {
         this.known = known;
     }
 
-    static Membership of(Request request, Cohort cohort, CohortName name, CohortCache cache) {
+    public static Membership of(Request request, Cohort cohort, CohortName name, CohortCache cache) {
         if (cohort.filters().isEmpty()) {
             PassResult pass = PassResult.of(
                     FilterCounts.unfiltered(name.shard().rows(name.rows())), request.rules(), name.shard());
@@ -85,7 +85,7 @@ final class Membership {
         return pass;
     }
 
-    void release() {
+    public void release() {
         entry.ifPresent(cache::release);
     }
 }

@@ -105,7 +105,7 @@ public final class PlainAggregates {
     }
 
     private static void checkRoomForFilters(FusedConsumer consumer) {
-        ScanAdmission.checkLimits(
+        ConsumerLimits.check(
                 consumer.flopsPerRow(), consumer.sharedBytes() + consumer.bytesPerAccumulator() + ROOM_FOR_FILTERS);
         if (consumer.footprint().bytes() + ROOM_FOR_FILTERS > ReadBuffers.LEAST_LIMIT) {
             throw Declined.because(Refusal.TOO_LARGE);

@@ -6,9 +6,9 @@ import java.util.Arrays;
  * The account of the memory outside the heap in which scan threads and cursors hold their {@link BufferNeeds}. Where those
  * are large, fewer threads work at once. It is guarded by the scan's lock.
  */
-final class ReadBuffers {
+public final class ReadBuffers {
     /** What a thread may hold whatever it works on, so that it need not allocate again for each pass. */
-    static final long SHARE = 12L << 20;
+    public static final long SHARE = 12L << 20;
 
     /** So many fit in what a site may use beyond its budget. */
     static final long LEAST_LIMIT = 11 * SHARE;
@@ -17,25 +17,25 @@ final class ReadBuffers {
     private final long[] ofThreads;
     private long ofCursors;
 
-    ReadBuffers(int threads) {
+    public ReadBuffers(int threads) {
         limit = Math.max(LEAST_LIMIT, SHARE * threads);
         ofThreads = new long[threads];
     }
 
-    long limit() {
+    public long limit() {
         return limit;
     }
 
-    long used() {
+    public long used() {
         return ofCursors + Arrays.stream(ofThreads).sum();
     }
 
-    long heldBy(int thread) {
+    public long heldBy(int thread) {
         return ofThreads[thread];
     }
 
     /** Replaces what the thread holds. One thread may always work, since a cursor's owner may be waiting for a pass. */
-    boolean tryHold(int thread, long bytes) {
+    public boolean tryHold(int thread, long bytes) {
         long others = used() - ofThreads[thread];
         if (others > ofCursors && others + bytes > limit) {
             return false;
@@ -44,16 +44,16 @@ final class ReadBuffers {
         return true;
     }
 
-    void release(int thread) {
+    public void release(int thread) {
         ofThreads[thread] = 0;
     }
 
-    long mostForCursors() {
+    public long mostForCursors() {
         return limit - SHARE;
     }
 
     /** Cursors wait for a network, so several together leave half to the threads, which give way to them. */
-    boolean tryTakeForCursors(long bytes) {
+    public boolean tryTakeForCursors(long bytes) {
         if (ofCursors > 0 && ofCursors + bytes > limit / 2) {
             return false;
         }
@@ -61,7 +61,7 @@ final class ReadBuffers {
         return true;
     }
 
-    void giveBackFromCursors(long bytes) {
+    public void giveBackFromCursors(long bytes) {
         ofCursors -= bytes;
     }
 }

@@ -2,9 +2,9 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -72,14 +72,9 @@ public record Request(
         return table(dataset).statistics(column);
     }
 
-    /** The columns of the widest table that has the cohort's keys. */
-    int widestRow(Cohort cohort) {
-        KeyDigest keys = table(cohort.base()).holding().keys();
-        return snapshot.tables().values().stream()
-                .filter(table -> table.holding().keys().equals(keys))
-                .mapToInt(Table::cols)
-                .max()
-                .orElseThrow();
+    /** The attempt that is charged for its passes, known by its kept values. Nobody is charged for {@link #shared} work. */
+    public Optional<KeptValues> chargedTo() {
+        return cancellable ? Optional.of(kept) : Optional.empty();
     }
 
     SiteId site() {

@@ -313,6 +313,6 @@ final class RowCompiler {
     private void charge(long moreFlops, long moreBytes) {
         flops += moreFlops;
         bufferBytes += moreBytes;
-        ScanAdmission.checkLimits(flops, sharedBytes + bytes());
+        ConsumerLimits.check(flops, sharedBytes + bytes());
     }
 }

@@ -24,7 +24,7 @@ public final class RowCursor implements RowStream {
     private final long end;
     private long next;
 
-    RowCursor(
+    public RowCursor(
             Request request,
             DatasetName base,
             List<RowExpr> roots,

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.gate.Declined;
 
-/** Where consumers take their passes: in this process's {@link SharedScan}, or shard by shard on a site's workers. */
+/** Where consumers take their passes: in this process's own threads, or shard by shard on a site's workers. */
 public interface Scan extends AutoCloseable {
     /**
      * Shows the consumer every row of the cohort once, unless the cohort is already known to be empty or unlawful. The

@@ -4,16 +4,11 @@ import java.util.Optional;
 
 /** Something that looks once at every row of a cohort, on several threads and in no particular order. */
 public interface ScanConsumer {
-    /** The arithmetic for each of the cohort's rows, by which cheap consumers are admitted first. */
+    /** The arithmetic for each of the cohort's rows, which is the service that its job is charged for. */
     long flopsPerRow();
 
     /** Whether that is exactly what it does, and not only a bound. Only then does it show how fast the site multiplies. */
     default boolean countsFlopsExactly() {
-        return false;
-    }
-
-    /** Whether it only checks what the job's earlier steps have found. */
-    default boolean checksEarlierSteps() {
         return false;
     }
 

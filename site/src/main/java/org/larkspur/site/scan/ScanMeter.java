@@ -3,9 +3,12 @@ package org.larkspur.site.scan;
 import org.larkspur.site.store.Table;
 
 /** What the scan has read, and how fast one thread has lately been. */
-final class ScanMeter {
+public final class ScanMeter {
     /** Lighter work waits for memory and not for the multiplier, and would make the next X'X look twice as costly. */
     private static final long FLOPS_OF_A_DENSE_BLOCK = (1L << 13) * Table.BLOCK_ROWS;
+
+    /** The arithmetic that takes as long as reading a cell from memory, on the usual processors. */
+    private static final int FLOPS_PER_CELL_IN_MEMORY = 100;
 
     private final Rate copying = new Rate(8e9, 64e6);
     private final Rate arithmetic = new Rate(30e9, 1e8);
@@ -49,24 +52,24 @@ final class ScanMeter {
         }
     }
 
-    synchronized long bytes() {
+    public synchronized long bytes() {
         return bytes;
     }
 
-    synchronized double passes() {
+    public synchronized double passes() {
         return passes;
     }
 
-    synchronized double bytesPerSecond() {
+    public synchronized double bytesPerSecond() {
         return copying.perSecond();
     }
 
-    /** The arithmetic that takes as long as reading a cell. The measured rates count only if they are far from memory's. */
-    synchronized double flopsPerCellRead() {
-        return Math.max(ServiceClass.FLOPS_PER_CELL_IN_MEMORY, Double.BYTES * flopsPerSecond() / bytesPerSecond() / 2);
+    /** How many times slower reading is than from memory. The measured rates count only if they are far from memory's. */
+    public synchronized double slownessOfReading() {
+        return Math.max(1, Double.BYTES * flopsPerSecond() / bytesPerSecond() / (2 * FLOPS_PER_CELL_IN_MEMORY));
     }
 
-    synchronized double flopsPerSecond() {
+    public synchronized double flopsPerSecond() {
         return arithmetic.perSecond();
     }
 }

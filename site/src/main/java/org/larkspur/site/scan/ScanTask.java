@@ -7,20 +7,19 @@ import java.util.concurrent.CompletableFuture;
 import org.larkspur.site.memory.CohortName;
 
 /** One consumer's pass. The counts of blocks and the slots' occupancy are guarded by the scan's lock. */
-final class ScanTask {
+public final class ScanTask {
     /** Each thread may hold so much while the owner of a pass judges it. */
     private static final long LARGEST_UNPAID_EVIDENCE = 1 << 20;
 
-    final Request request;
+    public final Request request;
     final CohortName cohort;
-    final CircularScan.Name circularScan;
     final Membership membership;
-    final BufferNeeds footprint = new BufferNeeds();
-    final long flopsPerRow;
+    public final BufferNeeds footprint = new BufferNeeds();
+    public final long flopsPerRow;
     final boolean countsFlopsExactly;
     final Optional<DerivedTable> derivedTable;
 
-    final CompletableFuture<PassResult> done = new CompletableFuture<>();
+    public final CompletableFuture<PassResult> done = new CompletableFuture<>();
 
     private final ScanConsumer consumer;
     private final Slot[] slots;
@@ -32,7 +31,7 @@ final class ScanTask {
     private volatile Throwable failure;
 
     /** Where one thread at a time works for the consumer. */
-    final class Slot {
+    public final class Slot {
         private boolean taken;
         private ScanConsumer.Accumulator accumulator;
         private CohortSurvey.Surveyor surveyor;
@@ -60,13 +59,7 @@ final class ScanTask {
         }
     }
 
-    ScanTask(
-            Request request,
-            CohortName cohort,
-            Membership membership,
-            ScanConsumer consumer,
-            int threads,
-            long readFlops) {
+    public ScanTask(Request request, CohortName cohort, Membership membership, ScanConsumer consumer, int threads) {
         this.request = request;
         this.cohort = cohort;
         this.membership = membership;
@@ -78,30 +71,25 @@ final class ScanTask {
         derivedTable = consumer.derivedTable();
         footprint.addAll(consumer.footprint());
         filters.map(RowProgram::footprint).ifPresent(footprint::addAll);
-        if (ServiceClass.isTiny(request, consumer, flopsPerRow, readFlops)) {
-            circularScan = new CircularScan.Name(cohort.unfiltered(), ServiceClass.TINY, true);
-        } else {
-            request.kept().noteCostlierPass();
-            circularScan = new CircularScan.Name(
-                    cohort.unfiltered(),
-                    ServiceClass.of(flopsPerRow, readFlops, request.kept().steps()),
-                    ServiceClass.isUrgent(request, flopsPerRow, readFlops));
-        }
         bytesPerAccumulator = consumer.bytesPerAccumulator()
                 + filters.map(RowProgram::bytesPerFrame).orElse(0L);
         sharedBytes =
                 consumer.sharedBytes() + filters.map(RowProgram::sharedBytes).orElse(0L);
-        ScanAdmission.checkLimits(flopsPerRow, sharedBytes + bytesPerAccumulator);
-        slots = new Slot[ScanAdmission.accumulatorsFor(sharedBytes, bytesPerAccumulator, threads)];
+        ConsumerLimits.check(flopsPerRow, sharedBytes + bytesPerAccumulator);
+        slots = new Slot[ConsumerLimits.accumulatorsFor(sharedBytes, bytesPerAccumulator, threads)];
         Arrays.setAll(slots, _ -> new Slot());
         blocksToGo = blocks();
     }
 
-    int blocks() {
+    public int firstBlock() {
+        return cohort.shard().firstBlock(cohort.rows());
+    }
+
+    public int blocks() {
         return cohort.shard().blocks(cohort.rows());
     }
 
-    long bytes() {
+    public long bytes() {
         return sharedBytes + bytesPerAccumulator * slots.length;
     }
 
@@ -110,12 +98,22 @@ final class ScanTask {
         return sharedBytes > LARGEST_UNPAID_EVIDENCE;
     }
 
-    boolean hasFreeSlot() {
+    /** Whether it has no rows to see, or its cohort is already known to be unlawful. */
+    public boolean isPointless() {
+        return blocks() == 0
+                || membership
+                        .known()
+                        .filter(pass -> (pass.rows() == 0 && !hasLargeEvidence())
+                                || pass.refusal().isPresent())
+                        .isPresent();
+    }
+
+    public boolean hasFreeSlot() {
         return occupied < slots.length;
     }
 
     /** Takes a slot for the next block: the thread's own if it can, whose accumulator is still in its cache. */
-    Slot takeSlot(int thread) {
+    public Slot takeSlot(int thread) {
         int index = thread % slots.length;
         while (slots[index].taken) {
             index = (index + 1) % slots.length;
@@ -126,16 +124,12 @@ final class ScanTask {
         return slots[index];
     }
 
-    double shareToGo() {
-        return (double) blocksToGo / blocks();
-    }
-
-    boolean hasBlocksToGo() {
+    public boolean hasBlocksToGo() {
         return blocksToGo > 0;
     }
 
     /** Gives a slot up, and returns whether the pass is over. */
-    boolean release(Slot slot) {
+    public boolean release(Slot slot) {
         slot.taken = false;
         return --occupied == 0 && blocksToGo == 0;
     }
@@ -154,7 +148,7 @@ final class ScanTask {
         return failure != null;
     }
 
-    void fail(Throwable cause) {
+    public void fail(Throwable cause) {
         if (failure == null) {
             failure = cause;
         }
@@ -162,12 +156,12 @@ final class ScanTask {
     }
 
     /** Merges the accumulators and tells the consumer's owner. No thread reads the tables for this task any more. */
-    void finish() {
+    public void finish() {
         finish(() -> {});
     }
 
     /** @param leave gives the pass's memory back: once the accumulators are gone, or large evidence has been judged */
-    void finish(Runnable leave) {
+    public void finish(Runnable leave) {
         PassResult pass = null;
         try {
             if (failure == null) {

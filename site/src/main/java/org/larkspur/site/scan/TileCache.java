@@ -151,7 +151,7 @@ final class TileCache implements AutoCloseable {
     }
 
     /** Lets go of the block, and reports what was read of it. */
-    long endBlock(ScanMeter meter) {
+    void endBlock(ScanMeter meter) {
         long bytes = 0;
         for (Slot slot : slots.subList(0, inUse)) {
             bytes += slot.reader.bytes();
@@ -165,7 +165,6 @@ final class TileCache implements AutoCloseable {
 
         inUse = 0;
         copyNanos = 0;
-        return bytes;
     }
 
     long copyNanos() {

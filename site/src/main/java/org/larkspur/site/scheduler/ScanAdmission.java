@@ -1,4 +1,4 @@
-package org.larkspur.site.scan;
+package org.larkspur.site.scheduler;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,8 +17,6 @@ import org.larkspur.site.memory.WorkMemory;
  * of fair queuing: by the arithmetic that the analyst will have had. So cheap consumers go first, and nobody starves.
  */
 final class ScanAdmission {
-    private static final long MOST_FLOPS_PER_ROW = 1L << 25;
-
     private static final int MOST_WAITING = 1 << 14;
 
     private final Queue light;
@@ -29,32 +27,20 @@ final class ScanAdmission {
         heavy = new Queue(1L << 23, memory.heavyConsumers);
     }
 
-    /** @throws Declined if no consumer may be so large */
-    static void checkLimits(long flopsPerRow, long bytes) {
-        if (flopsPerRow > MOST_FLOPS_PER_ROW || bytes > WorkMemory.LARGEST_CONSUMER) {
-            throw Declined.because(Refusal.TOO_LARGE);
-        }
-    }
-
-    /** How many threads may work for a consumer at once. */
-    static int accumulatorsFor(long sharedBytes, long bytesPerAccumulator, int threads) {
-        return Math.clamp((WorkMemory.LARGEST_CONSUMER - sharedBytes) / Math.max(1, bytesPerAccumulator), 1, threads);
-    }
-
     /** @throws Declined if the queue is full */
-    void enqueue(ScanTask task) {
-        queueOf(task).add(task);
+    void enqueue(ScheduledPass pass) {
+        queueOf(pass).add(pass);
     }
 
     /** Hands over the waiting tasks for which there is room now. */
-    void admit(Consumer<ScanTask> join) {
+    void admit(Consumer<ScheduledPass> join) {
         light.admit(join);
         heavy.admit(join);
     }
 
-    void leave(ScanTask task) {
-        queueOf(task).count(task, -1);
-        queueOf(task).memory.giveBack(task.bytes());
+    void leave(ScheduledPass pass) {
+        queueOf(pass).count(pass, -1);
+        queueOf(pass).memory.giveBack(pass.task().bytes());
     }
 
     /** Those admitted and those waiting. */
@@ -62,13 +48,13 @@ final class ScanAdmission {
         return light.admitted + light.waiting.size() + heavy.admitted + heavy.waiting.size();
     }
 
-    private Queue queueOf(ScanTask task) {
-        return task.circularScan.service() != ServiceClass.HEAVY && task.bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER
+    private Queue queueOf(ScheduledPass pass) {
+        return pass.place().lane().level().isLight() && pass.task().bytes() <= WorkMemory.LARGEST_LIGHT_CONSUMER
                 ? light
                 : heavy;
     }
 
-    private record Ticket(ScanTask task, long turn) {}
+    private record Ticket(ScheduledPass pass, long turn) {}
 
     private static final class Queue {
         private final long mostFlops;
@@ -85,38 +71,39 @@ final class ScanAdmission {
             this.memory = memory;
         }
 
-        void add(ScanTask task) {
+        void add(ScheduledPass pass) {
             if (waiting.size() >= MOST_WAITING) {
                 throw Declined.because(Refusal.TOO_LARGE);
             }
-            AnalystId analyst = task.request.analyst();
-            long turn = Math.max(now, lastTurn.getOrDefault(analyst, 0L)) + task.flopsPerRow + 1;
+            AnalystId analyst = pass.task().request.analyst();
+            long turn = Math.max(now, lastTurn.getOrDefault(analyst, 0L)) + pass.task().flopsPerRow + 1;
             lastTurn.put(analyst, turn);
-            waiting.add(new Ticket(task, turn));
+            waiting.add(new Ticket(pass, turn));
         }
 
-        void admit(Consumer<ScanTask> join) {
-            while (!waiting.isEmpty() && makeRoom(waiting.peek().task())) {
+        void admit(Consumer<ScheduledPass> join) {
+            while (!waiting.isEmpty() && makeRoom(waiting.peek().pass())) {
                 Ticket next = waiting.poll();
                 now = Math.max(now, next.turn());
-                lastTurn.remove(next.task().request.analyst(), next.turn());
-                count(next.task(), 1);
-                join.accept(next.task());
+                lastTurn.remove(next.pass().task().request.analyst(), next.turn());
+                count(next.pass(), 1);
+                join.accept(next.pass());
             }
         }
 
         /** The first to be admitted fits in the quota's floor. A cancelled task is admitted only to leave again. */
-        private boolean makeRoom(ScanTask task) {
-            if (admitted == 0 || task.request.cancelled()) {
-                memory.take(task.bytes());
+        private boolean makeRoom(ScheduledPass pass) {
+            if (admitted == 0 || pass.task().request.cancelled()) {
+                memory.take(pass.task().bytes());
                 return true;
             }
-            return flops + task.flopsPerRow <= mostFlops && memory.tryTake(task.bytes());
+            return flops + pass.task().flopsPerRow <= mostFlops
+                    && memory.tryTake(pass.task().bytes());
         }
 
-        void count(ScanTask task, int sign) {
+        void count(ScheduledPass pass, int sign) {
             admitted += sign;
-            flops += sign * task.flopsPerRow;
+            flops += sign * pass.task().flopsPerRow;
         }
     }
 }

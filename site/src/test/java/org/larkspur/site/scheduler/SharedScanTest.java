@@ -1,4 +1,4 @@
-package org.larkspur.site.scan;
+package org.larkspur.site.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,9 +30,13 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
-import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.scan.MemoryTable;
+import org.larkspur.site.scan.PassResult;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.ScanConsumer;
+import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -120,7 +123,7 @@ class SharedScanTest {
     @Test
     void aShortJobEndsLongBeforeTheCostlyPassThatItMeets() {
         Brake costly = new Brake();
-        costly.flops = 1000;
+        costly.flops = 400_000;
         CompletableFuture<PassResult> slow = submit(costly);
         costly.reached.join();
         Counter cheap = new Counter();
@@ -151,94 +154,9 @@ class SharedScanTest {
     }
 
     @Test
-    void consumersAreClassedByTheirCostBesideReadingAndByTheirJobsAge() {
-        assertThat(ServiceClass.of(1_700, 32_000, 0)).isEqualTo(ServiceClass.SHORT);
-        assertThat(ServiceClass.of(1_700, 32_000, 100)).isEqualTo(ServiceClass.ITERATING);
-        assertThat(ServiceClass.of(20_000, 32_000, 0)).isEqualTo(ServiceClass.WIDE);
-        assertThat(ServiceClass.of(170_000, 32_000, 0)).isEqualTo(ServiceClass.HEAVY);
-        assertThat(ServiceClass.of(170_000, 1_000_000, 0)).isEqualTo(ServiceClass.SHORT);
-    }
-
-    @Test
-    void aPassSlowsDownForAbsentJobsUnlessItIsNearlyOver() {
-        CircularScan pass = passOf(request("anyone"));
-
-        block(pass, 0, 1500);
-        assertThat(pass.pauseLeft(0, 0, 1500)).isNegative();
-        assertThat(pass.pauseLeft(0, 1, 1500)).isBetween(1000L, 1500L);
-        assertThat(pass.pauseLeft(0, 1000, 1500)).isEqualTo(pass.pauseLeft(0, 100, 1500));
-        IntStream.range(2, BLOCKS).forEach(_ -> block(pass, 0, 1500));
-        assertThat(pass.pauseLeft(0, 1, 1500)).isNegative();
-    }
-
-    @Test
-    void aPassMakesUpForTheTimeThatItsThreadSpentOnAnotherButNotForItsOwn() {
-        CircularScan delayed = passOf(request("anyone"));
-        block(delayed, 0, 1500);
-        block(delayed, 5000, 6500);
-        assertThat(delayed.pauseLeft(0, 1, 6500)).isNegative();
-        block(delayed, 6500, 8000);
-        block(delayed, 8000, 9500);
-        assertThat(delayed.pauseLeft(0, 1, 9500)).isPositive();
-
-        CircularScan slow = passOf(request("anyone"));
-        block(slow, 0, 10_000);
-        block(slow, 10_000, 11_500);
-        assertThat(slow.pauseLeft(0, 1, 11_500)).isPositive();
-    }
-
-    @Test
-    void firstStepsAndSharedTablesOutweighALoopsLaterSteps() {
-        Request later = request("anyone");
-        IntStream.range(0, 20).forEach(_ -> later.kept().newDrafts().settle(Set.of(), Set.of()));
-        List<CircularScan> passes = List.of(passOf(request("anyone")), passOf(later.shared()), passOf(later));
-        passes.forEach(pass -> block(pass, 0, 1600));
-        assertThat(passes).extracting(CircularScan::served).containsExactly(100L, 100L, 1600L);
-    }
-
-    @Test
-    void aShortLoopStaysUrgentToItsEndButNoCostlierOrLongerJobDoes() {
-        Request loop = request("anyone");
-        for (int step = 1; step < 20; step++) {
-            loop.kept().newDrafts().settle(Set.of(), Set.of());
-            assertThat(ServiceClass.isUrgent(loop, 900, 40_000))
-                    .as("after %d steps", step)
-                    .isTrue();
-        }
-        assertThat(ServiceClass.isUrgent(loop, 3200, 40_000)).isFalse();
-        loop.kept().newDrafts().settle(Set.of(), Set.of());
-        assertThat(ServiceClass.isUrgent(loop, 900, 40_000)).isFalse();
-    }
-
-    @Test
-    void aShortLoopsRebuildIsUrgentAndALongOnesIsNot() {
-        Request loop = request("anyone");
-        IntStream.range(0, 10).forEach(_ -> loop.kept().newDrafts().settle(Set.of(), Set.of()));
-        assertThat(ServiceClass.isUrgent(loop, 12_000, 40_000)).isFalse();
-
-        loop.kept().setRebuilding(true);
-
-        assertThat(ServiceClass.isUrgent(loop, 12_000, 40_000)).isTrue();
-        assertThat(ServiceClass.isUrgent(loop, 300_000, 40_000)).isFalse();
-        IntStream.range(0, 10).forEach(_ -> loop.kept().newDrafts().settle(Set.of(), Set.of()));
-        assertThat(ServiceClass.isUrgent(loop, 12_000, 40_000)).isFalse();
-    }
-
-    @Test
-    void anUrgentPassDoesNotSlowDownForJobsThatWillNotJoinIt() {
-        AbsentJobs absent = new AbsentJobs();
-        IntStream.range(0, 80).forEach(_ -> absent.passEnded(new KeptValues(memory), false, 0));
-        absent.passEnded(new KeptValues(memory), true, 0);
-
-        assertThat(absent.count(ServiceClass.SHORT, true, 1)).isOne();
-        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isEqualTo(81);
-    }
-
-    @Test
-    void aNewLeaderCancelsALongLoopsPassAndDoesNotMakeItUrgentAgain() {
+    void aNewLeaderCancelsAPassAndTheSameJobIsChargedForTheNext() {
         Request before = request("anyone");
         KeptValues kept = before.kept();
-        IntStream.range(0, 20).forEach(_ -> kept.newDrafts().settle(Set.of(), Set.of()));
 
         kept.supersedeSteps();
 
@@ -246,9 +164,8 @@ class SharedScanTest {
         assertThat(List.of(before, before.shared(), after))
                 .extracting(Request::cancelled)
                 .containsExactly(true, false, false);
-        assertThat(passOf(after).name())
-                .extracting(CircularScan.Name::service, CircularScan.Name::urgent)
-                .containsExactly(ServiceClass.ITERATING, false);
+        assertThat(after.chargedTo()).isEqualTo(before.chargedTo());
+        assertThat(before.shared().chargedTo()).isEmpty();
     }
 
     @Test
@@ -261,42 +178,6 @@ class SharedScanTest {
         pass.join();
 
         assertThat(waits).isFalse();
-    }
-
-    private CircularScan passOf(Request request) {
-        CohortName rows = request.nameOf(EVERYONE);
-        Membership everyone = Membership.of(request, EVERYONE, rows, new CohortCache(memory.budget()));
-        Counter fewVectors = new Counter();
-        fewVectors.flops = 10;
-        ScanTask task = new ScanTask(request, rows, everyone, fewVectors, 1, 100);
-        CircularScan pass = new CircularScan(task.circularScan, 1, 0);
-        pass.add(task);
-        return pass;
-    }
-
-    /** One job is absent, and reading the block takes 1,000 ns. */
-    private static void block(CircularScan pass, long began, long ended) {
-        CircularScan.Turn turn = pass.nextTurn(0, 1, began);
-        turn.slots().forEach(slot -> slot.task().release(slot));
-        pass.charge(turn, 0, began, ended, 1000);
-    }
-
-    @Test
-    void aJobIsAbsentBetweenItsStepsUntilItEndsOrStaysAway() {
-        AbsentJobs absent = new AbsentJobs();
-        KeptValues attempt = new KeptValues(memory);
-        KeptValues.Drafts step = attempt.newDrafts();
-
-        absent.passEnded(attempt, false, 0);
-        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isZero();
-        step.settle(Set.of(), Set.of());
-        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isOne();
-        assertThat(absent.count(ServiceClass.ITERATING, false, 1)).isZero();
-        assertThat(absent.count(ServiceClass.SHORT, false, AbsentJobs.BACK_WITHIN))
-                .isZero();
-        absent.passEnded(attempt, false, 0);
-        attempt.close();
-        assertThat(absent.count(ServiceClass.SHORT, false, 1)).isZero();
     }
 
     @Test

@@ -1,16 +1,17 @@
-package org.larkspur.site.scan;
+package org.larkspur.site.scheduler;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
@@ -18,14 +19,29 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
-import org.larkspur.site.scan.CircularScan.Turn;
+import org.larkspur.site.scan.BlockWorker;
+import org.larkspur.site.scan.BufferNeeds;
+import org.larkspur.site.scan.CohortCache;
+import org.larkspur.site.scan.Membership;
+import org.larkspur.site.scan.PassResult;
+import org.larkspur.site.scan.ReadBuffers;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowCursor;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanConsumer;
+import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.scan.ScanMeter;
+import org.larkspur.site.scan.ScanTask;
+import org.larkspur.site.scheduler.CircularScan.Turn;
+import org.larkspur.site.scheduler.SharingPolicy.Lane;
 import org.larkspur.site.store.DiskWatch;
 
 /**
  * The threads that read a site's blocks. A thread takes the next block of a {@link CircularScan} together with all its
- * consumers, so a consumer joins at any block and has seen them all one pass later. Where there are several circular
- * scans, the one that has had the least time goes next.
+ * consumers, so a consumer joins at any block and has seen them all one pass later. The {@link SharingPolicy} says
+ * which circular scan goes next.
  */
 public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
@@ -33,19 +49,15 @@ public final class SharedScan implements Scan {
     private final ScanAdmission admission;
     private final ReadBuffers buffers;
     private final List<CircularScan> circularScans = new ArrayList<>();
-    private final Deque<ScanTask> ended = new ArrayDeque<>();
-    private final AbsentJobs absentJobs = new AbsentJobs();
+    private final Deque<ScheduledPass> ended = new ArrayDeque<>();
+    private final SharingPolicy<KeptValues> policy = new SharingPolicy<>(System::nanoTime, KeptValues::closed);
     private final ScanMeter meter = new ScanMeter();
     private final DiskWatch disks;
     private final CohortCache cohorts;
-    private final List<CoreBackoff> backoffs;
     private final List<Thread> threads;
     private boolean closed;
     /** The threads that have a block to scan, and no room to hold it. */
     private int wantingRoom;
-
-    /** The time that the circular scan that went last had had. A new one starts from here. */
-    private long virtualTime;
 
     /** @param memory pays for the consumers and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
@@ -53,7 +65,6 @@ public final class SharedScan implements Scan {
         disks = memory.diskWatch();
         buffers = new ReadBuffers(threadCount);
         cohorts = new CohortCache(memory.budget());
-        backoffs = Stream.generate(CoreBackoff::new).limit(threadCount).toList();
         threads = IntStream.range(0, threadCount)
                 .mapToObj(index -> FatalErrors.essential("scan-" + index).unstarted(() -> work(index)))
                 .toList();
@@ -66,19 +77,13 @@ public final class SharedScan implements Scan {
         try {
             CohortName name = request.nameOf(cohort);
             membership = Membership.of(request, cohort, name, cohorts);
-            long readFlops = (long) (meter.flopsPerCellRead() * request.widestRow(cohort));
-            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size(), readFlops);
-            boolean pointless = membership
-                    .known()
-                    .filter(pass -> (pass.rows() == 0 && !task.hasLargeEvidence())
-                            || pass.refusal().isPresent())
-                    .isPresent();
-            if (pointless || task.blocks() == 0) {
+            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size());
+            if (task.isPointless()) {
                 task.finish();
             } else if (task.footprint.bytes() > buffers.limit()) {
                 throw Declined.because(Refusal.TOO_LARGE);
             } else {
-                enqueue(task);
+                enqueue(task, name.unfiltered());
             }
             return task.done;
         } catch (RuntimeException | Error e) {
@@ -151,16 +156,27 @@ public final class SharedScan implements Scan {
         }
     }
 
-    private void enqueue(ScanTask task) {
+    private void enqueue(ScanTask task, CohortName rows) {
+        // Where the disk sets the pace, arithmetic counts for less, and more jobs share a level and its reading.
+        long cost = (long) (task.flopsPerRow / meter.slownessOfReading());
         lock.lock();
         try {
             if (closed) {
                 throw new CancellationException();
             }
-            admission.enqueue(task);
+            admit(new ScheduledPass(task, policy.enter(task.request.chargedTo(), rows, cost)));
             changed.signalAll();
         } finally {
             lock.unlock();
+        }
+    }
+
+    private void admit(ScheduledPass pass) {
+        try {
+            admission.enqueue(pass);
+        } catch (Declined full) {
+            policy.leave(pass.place());
+            throw full;
         }
     }
 
@@ -186,23 +202,19 @@ public final class SharedScan implements Scan {
         try {
             while (ended.isEmpty()) {
                 admission.admit(this::join);
-                long now = System.nanoTime();
                 long pause = Long.MAX_VALUE;
-                CircularScan next = null;
-                boolean tinyJobIsAway = absentJobs.anyIsTiny(now);
+                Map<Lane, CircularScan> ready = new LinkedHashMap<>();
                 for (CircularScan circularScan : circularScans) {
-                    int absent = absentFrom(circularScan, now);
-                    long pauseLeft = Math.max(
-                            circularScan.pauseLeft(thread, absent, now),
-                            backoffs.get(thread).restLeft(circularScan.name().service(), tinyJobIsAway, now));
+                    long pauseLeft = policy.pause(circularScan.lane(), thread);
                     if (pauseLeft > 0) {
-                        pause = Math.min(pause, Math.min(pauseLeft, CircularScan.LONGEST_PAUSE));
-                    } else if (circularScan.hasFreeSlots() && (next == null || circularScan.served() < next.served())) {
-                        next = circularScan;
+                        pause = Math.min(pause, pauseLeft);
+                    } else if (circularScan.hasFreeSlots()) {
+                        ready.putIfAbsent(circularScan.lane(), circularScan);
                     }
                 }
+                CircularScan next = ready.isEmpty() ? null : ready.get(policy.next(ready.keySet()));
                 if (next != null && makeRoom(worker, thread, next.footprint())) {
-                    Turn turn = nextTurn(next, thread, now);
+                    Turn turn = nextTurn(next, thread);
                     return Optional.of(() -> scan(worker, thread, turn));
                 } else if (closed && admission.consumers() == 0) {
                     changed.signalAll();
@@ -213,8 +225,8 @@ public final class SharedScan implements Scan {
                     rest(worker, thread, pause);
                 }
             }
-            ScanTask task = ended.remove();
-            return Optional.of(() -> task.finish(() -> leave(task)));
+            ScheduledPass pass = ended.remove();
+            return Optional.of(() -> pass.task().finish(() -> leave(pass)));
         } finally {
             lock.unlock();
         }
@@ -265,10 +277,10 @@ public final class SharedScan implements Scan {
         }
     }
 
-    private void leave(ScanTask task) {
+    private void leave(ScheduledPass pass) {
         lock.lock();
         try {
-            admission.leave(task);
+            admission.leave(pass);
             changed.signal();
         } finally {
             lock.unlock();
@@ -284,25 +296,26 @@ public final class SharedScan implements Scan {
         }
     }
 
-    private void join(ScanTask task) {
+    private void join(ScheduledPass pass) {
         for (CircularScan circularScan : circularScans) {
-            if (circularScan.accepts(task, buffers.limit())) {
-                circularScan.add(task);
+            if (circularScan.accepts(pass, buffers.limit())) {
+                circularScan.add(pass);
                 return;
             }
         }
-        circularScans.add(new CircularScan(task.circularScan, threads.size(), virtualTime));
-        circularScans.getLast().add(task);
+        circularScans.add(new CircularScan(pass.place().lane()));
+        circularScans.getLast().add(pass);
     }
 
-    private Turn nextTurn(CircularScan circularScan, int thread, long now) {
+    /** A lane whose consumers do not fit one thread's buffers has several circular scans, which take turns. */
+    private Turn nextTurn(CircularScan circularScan, int thread) {
         if (closed) {
             circularScan.cancel();
         }
-        virtualTime = circularScan.catchUp(virtualTime);
-        Turn turn = circularScan.nextTurn(thread, absentFrom(circularScan, now), now);
-        if (circularScan.isEmpty()) {
-            circularScans.remove(circularScan);
+        Turn turn = circularScan.nextTurn(thread);
+        circularScans.remove(circularScan);
+        if (!circularScan.isEmpty()) {
+            circularScans.add(circularScan);
         }
         if (!circularScans.isEmpty()) {
             changed.signal();
@@ -310,34 +323,19 @@ public final class SharedScan implements Scan {
         return turn;
     }
 
-    private int absentFrom(CircularScan circularScan, long now) {
-        return absentJobs.count(
-                circularScan.name().service(), circularScan.name().urgent(), now);
-    }
-
     private void scan(BlockWorker worker, int thread, Turn turn) {
+        long cost = turn.cost();
         long start = System.nanoTime();
-        long ranBefore = CoreBackoff.timeOnCore();
-        long bytes = worker.sweep(turn.block(), turn.slots());
-        long now = System.nanoTime();
-        long waited = now - start - (CoreBackoff.timeOnCore() - ranBefore) - worker.lastCopyNanos();
-        ServiceClass service = turn.circularScan().name().service();
-        // The usual rate, since this block may have been slow for a reason that has passed.
-        long read = Math.min(now - start, (long) (1e9 * bytes / meter.bytesPerSecond()));
+        long reading = worker.sweep(turn.block(), turn.slots());
+        long nanos = System.nanoTime() - start;
         lock.lock();
         try {
-            turn.circularScan().weighAgainst(circularScans);
-            turn.circularScan().charge(turn, thread, start, now, read);
-            backoffs.get(thread).blockEnded(service, waited, now);
-            for (ScanTask.Slot slot : turn.slots()) {
-                ScanTask task = slot.task();
-                if (task.release(slot)) {
-                    if (service == ServiceClass.TINY) {
-                        absentJobs.tinyPassEnded(task.request.kept(), now);
-                    } else {
-                        absentJobs.passEnded(task.request.kept(), task.circularScan.urgent(), now);
-                    }
-                    ended.add(task);
+            policy.scanned(turn.lane(), thread, cost, nanos, reading);
+            for (int i = 0; i < turn.passes().size(); i++) {
+                ScheduledPass pass = turn.passes().get(i);
+                if (pass.task().release(turn.slots().get(i))) {
+                    policy.leave(pass.place());
+                    ended.add(pass);
                     changed.signal();
                 }
             }
