@@ -2,7 +2,10 @@ package org.larkspur.cli.doctor;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.Socket;
+import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import javax.net.ssl.SSLSocket;
@@ -18,9 +21,10 @@ final class Reachability {
 
     private Reachability() {}
 
-    /** For a site, which the coordinator must also admit. */
+    /** For a site, which may dial through a proxy, and which the coordinator must also admit. */
     static Finding forSite(Endpoint coordinator, KeyChecks keys) {
-        Finding reached = of(coordinator.name(), coordinator.host(), coordinator.port(), keys);
+        Finding reached =
+                of(coordinator.name(), coordinator.host(), coordinator.port(), keys, ProxySelector.getDefault());
         if (reached.verdict() != Finding.Verdict.OK) {
             return reached;
         }
@@ -32,14 +36,20 @@ final class Reachability {
     }
 
     static Finding of(String coordinator, String host, int port, KeyChecks keys) {
+        return of(coordinator, host, port, keys, ProxySelector.of(null));
+    }
+
+    private static Finding of(String coordinator, String host, int port, KeyChecks keys, ProxySelector proxies) {
         String subject = "link to " + coordinator;
         String address = host + ":" + port;
         return Finding.of(subject, () -> {
-            try (Socket socket =
-                    keys.credentials().sslContext().getSocketFactory().createSocket()) {
+            Proxy proxy = proxies.select(new URI("https", null, host, port, null, null, null))
+                    .getFirst();
+            try (Socket socket = new Socket(proxy)) {
                 socket.connect(new InetSocketAddress(host, port), TIMEOUT_MS);
                 socket.setSoTimeout(TIMEOUT_MS);
-                SSLSocket tls = (SSLSocket) socket;
+                SSLSocket tls = (SSLSocket)
+                        keys.credentials().sslContext().getSocketFactory().createSocket(socket, host, port, true);
                 tls.startHandshake();
                 Identity answering =
                         Identity.of((X509Certificate) tls.getSession().getPeerCertificates()[0]);

@@ -6,8 +6,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +27,7 @@ public final class AdmissionCheck {
 
     /** Why the coordinator would turn the site away, if it would. */
     public static Optional<String> objectionOf(Endpoint coordinator, Credentials site, Duration patience) {
-        ManagedChannel channel = NettyChannelBuilder.forAddress(
-                        new InetSocketAddress(coordinator.host(), coordinator.port()))
-                .overrideAuthority(coordinator.name())
-                .sslContext(MutualTls.forClient(site))
-                .disableRetry()
-                .build();
+        ManagedChannel channel = coordinator.channel(MutualTls.forClient(site)).build();
         try {
             CompletableFuture<Status> verdict = new CompletableFuture<>();
             channel.newCall(METHOD, CallOptions.DEFAULT.withDeadlineAfter(patience.toMillis(), TimeUnit.MILLISECONDS))

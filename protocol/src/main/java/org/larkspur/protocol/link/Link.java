@@ -13,12 +13,12 @@ public interface Link {
     /** Drops what is not yet sent. */
     void close();
 
-    /** Called by one thread at a time, which serves other links too and must not be kept waiting. */
+    /** Given its messages by one thread at a time. At a coordinator that serves other links too, and must not be kept waiting. */
     interface Listener {
         /** Throwing closes the link. */
         void received(ByteString message);
 
-        /** Some bytes have come, perhaps only part of a message: a long one on a slow link is not silence. */
+        /** Some bytes have come, perhaps only part of a message: a long one on a slow link is not silence. It must not block. */
         default void bytesArrived() {}
 
         /** Called once, whichever end closed it, and also if it never came up. */

@@ -6,11 +6,12 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.EncodedWork;
@@ -20,7 +21,10 @@ import org.larkspur.protocol.identity.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Dials over gRPC and mutual TLS. Each link is a connection of its own, and one thread serves them all. */
+/**
+ * Dials over gRPC and mutual TLS. One thread moves the bytes of all links, and must never block. So each link has a
+ * thread of its own for its listener, which may compile a step or wait for a disk.
+ */
 public final class LinkDialer implements Dialer {
     private static final Logger LOG = LoggerFactory.getLogger(LinkDialer.class);
     private static final int MAX_FRAME_BYTES = EncodedWork.MAX_BYTES + (8 << 20);
@@ -37,14 +41,11 @@ public final class LinkDialer implements Dialer {
 
     @Override
     public Link dial(Endpoint coordinator, LinkKind kind, Link.Listener listener) {
-        ManagedChannel channel = NettyChannelBuilder.forAddress(
-                        new InetSocketAddress(coordinator.host(), coordinator.port()))
-                .overrideAuthority(coordinator.name())
-                .sslContext(tls)
+        ManagedChannel channel = coordinator
+                .channel(tls)
                 .eventLoopGroup(loop.group)
                 .channelType(NioSocketChannel.class)
                 .directExecutor()
-                .disableRetry()
                 .flowControlWindow(GrpcLink.WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_FRAME_BYTES)
                 .build();
@@ -76,6 +77,7 @@ public final class LinkDialer implements Dialer {
         private final Identity expected;
         private final ManagedChannel channel;
         private final ClientCall<Wire.Frame, Wire.Frame> call;
+        private final ExecutorService handler;
         private volatile boolean verified;
 
         Outgoing(Endpoint coordinator, ManagedChannel channel, ClientCall<Wire.Frame, Wire.Frame> call) {
@@ -83,6 +85,8 @@ public final class LinkDialer implements Dialer {
             this.expected = new Identity(coordinator.name(), Role.COORDINATOR);
             this.channel = channel;
             this.call = call;
+            this.handler = Executors.newSingleThreadExecutor(
+                    FatalErrors.essential("link-" + coordinator.name()).factory());
         }
 
         void start(Link.Listener listener) {
@@ -106,8 +110,11 @@ public final class LinkDialer implements Dialer {
                         @Override
                         public void onMessage(Wire.Frame frame) {
                             if (verified) {
-                                deliver(frame, listener);
-                                call.request(1);
+                                // The next frame is asked for only afterwards, so no more than one waits here.
+                                handler.execute(() -> {
+                                    deliver(frame, listener);
+                                    onLoop(() -> call.request(1));
+                                });
                             }
                         }
 
@@ -120,7 +127,8 @@ public final class LinkDialer implements Dialer {
                         public void onClose(Status status, Metadata trailers) {
                             LOG.debug("The link to {} ended: {}", expected.name(), status);
                             close();
-                            listener.closed();
+                            handler.execute(listener::closed);
+                            handler.shutdown();
                         }
                     },
                     VersionHeader.stating(protocol));

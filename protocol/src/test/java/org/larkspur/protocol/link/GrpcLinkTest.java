@@ -37,7 +37,7 @@ class GrpcLinkTest {
 
     private record Call(SiteId site, LinkKind kind, Link link, Heard heard) {}
 
-    private static final class Heard implements Link.Listener {
+    private static class Heard implements Link.Listener {
         final BlockingQueue<ByteString> messages = new LinkedBlockingQueue<>();
         final CompletableFuture<Void> closed = new CompletableFuture<>();
         final AtomicInteger stirrings = new AtomicInteger();
@@ -116,6 +116,30 @@ class GrpcLinkTest {
         link.close();
         calls.take().heard().closed.get();
         site.closed.get();
+    }
+
+    @Test
+    void aListenerThatBlocksHoldsUpNeitherAnotherLinkNorItsOwnSending() throws Exception {
+        connect(COORDINATOR, LENDER, "coordinator-1");
+        site.messages.take();
+        Call first = calls.take();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        Heard blocked = new Heard() {
+            @Override
+            public void received(ByteString message) {
+                super.received(message);
+                released.join();
+            }
+        };
+        Link second = dialer.dial(new Endpoint("coordinator-1", "127.0.0.1", server.port()), LinkKind.MAIN, blocked);
+        blocked.messages.take();
+
+        first.link().send(HELLO);
+        second.send(HELLO);
+
+        assertThat(site.messages.take()).isEqualTo(HELLO);
+        assertThat(calls.take().heard().messages.take()).isEqualTo(HELLO);
+        released.complete(null);
     }
 
     @Test
