@@ -35,6 +35,9 @@ def test_a_completed_job_has_every_field(api):
     assert outcome.job["printed"] == ["columns: 12"]
     assert sorted(outcome.job["versions"]) == sorted(SPLIT)
     assert outcome.stats["round_trips"] >= 1 and outcome.stats["bytes_from_sites"] > 0
+    seconds = outcome.job["seconds"]
+    assert set(seconds) == {"queued", "planning", "links", "scanning", "checking", "computing"}
+    assert min(seconds.values()) >= 0 and seconds["links"] > 0
     assert not outcome.error
 
 

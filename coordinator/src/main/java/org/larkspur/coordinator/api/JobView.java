@@ -10,6 +10,7 @@ import org.larkspur.coordinator.jobs.JobError;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.jobs.JobStatus;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.recovery.TimeSpent;
 
 /** A job as the API shows it. */
 record JobView(
@@ -20,6 +21,7 @@ record JobView(
         Map<String, Double> estimatedError,
         List<String> printed,
         AttemptReport.Stats stats,
+        TimeSpent seconds,
         JobError error,
         String script,
         Map<String, Object> args,
@@ -63,6 +65,7 @@ record JobView(
                 estimatedError,
                 report.printed(),
                 report.stats(),
+                report.seconds(),
                 report.error(),
                 request.submission().script(),
                 request.submission().args(),

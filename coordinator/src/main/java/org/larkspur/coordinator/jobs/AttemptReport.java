@@ -10,14 +10,21 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
+import org.larkspur.coordinator.recovery.TimeSpent;
 
 /**
  * What an attempt has to show: so far, while it runs, and for good once the ledger holds it.
  *
  * @param error null unless the job has failed
+ * @param seconds null unless a leader has timed the attempt
  */
 public record AttemptReport(
-        SortedMap<String, String> versions, Stats stats, List<Output> outputs, List<String> printed, JobError error) {
+        SortedMap<String, String> versions,
+        Stats stats,
+        List<Output> outputs,
+        List<String> printed,
+        JobError error,
+        TimeSpent seconds) {
 
     static final AttemptReport BLANK =
             new AttemptReport(new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null);
@@ -40,6 +47,15 @@ public record AttemptReport(
         }
     }
 
+    private AttemptReport(
+            SortedMap<String, String> versions,
+            Stats stats,
+            List<Output> outputs,
+            List<String> printed,
+            JobError error) {
+        this(versions, stats, outputs, printed, error, null);
+    }
+
     static AttemptReport of(RecoveryLog log) {
         Federation.Traffic traffic = log.traffic();
         Stats stats = new Stats(traffic.roundTrips(), traffic.bytesFromSites(), traffic.bytesToSites(), 0, 0, 0);
@@ -60,6 +76,10 @@ public record AttemptReport(
 
     AttemptReport failed(JobError failure) {
         return new AttemptReport(versions, stats, List.of(), List.of(), failure);
+    }
+
+    AttemptReport timed(TimeSpent spent) {
+        return new AttemptReport(versions, stats, outputs, printed, error, spent);
     }
 
     private static List<String> abridge(List<String> lines) {

@@ -60,6 +60,8 @@ public final class RecoveryLog implements AutoCloseable {
     private final RecoveryPiece.State.Builder state;
     private final RecordedConditions.Answers told;
     private final List<RecoveryPiece.StoredReply> unstored = new ArrayList<>();
+    private final AttemptTimer timer = new AttemptTimer(System::nanoTime);
+    private final long begunAtMillis = System.currentTimeMillis();
     private int unstoredBytes;
     private RecoveryPiece.State lastTaken = RecoveryPiece.State.getDefaultInstance();
     private volatile Federation federation;
@@ -106,14 +108,16 @@ public final class RecoveryLog implements AutoCloseable {
             throws InterruptedException {
         boolean hasPinned = inherited.filter(last -> !last.getUnpinned()).isPresent();
         Set<DatasetName> read = hasPinned ? datasetsOf(inherited.orElseThrow()) : datasets.get();
+        timer.begin(AttemptTimer.Phase.LINKS);
         Federation opened = inherited.isPresent()
                 ? consortium.resume(attempt, submission, resumption(inherited.get(), read))
                 : consortium.open(attempt, submission, read);
+        timer.begin(AttemptTimer.Phase.PLANNING);
         if (notePinned(opened, read)) {
             store.awaitNextPiece();
         }
         computesUnlessReplaying();
-        return new WatchedFederation(opened, this);
+        return new WatchedFederation(opened, this, timer, consortium);
     }
 
     /** @return whether the ledger says that nothing is pinned, which would let the next leader pin other versions */
@@ -202,6 +206,10 @@ public final class RecoveryLog implements AutoCloseable {
     public Federation.Traffic traffic() {
         Federation open = federation;
         return open == null ? trafficOf(inherited.orElse(RecoveryPiece.State.getDefaultInstance())) : open.traffic();
+    }
+
+    public TimeSpent timeSpentSince(long acceptedAtMillis) {
+        return timer.read(Math.max(0, begunAtMillis - acceptedAtMillis) / 1000.0);
     }
 
     /** How many leaders are {@linkplain LostLeaders held against} the attempt. */

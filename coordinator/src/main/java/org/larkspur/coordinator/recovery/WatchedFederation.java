@@ -8,13 +8,23 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.recovery.AttemptTimer.Phase;
+import org.larkspur.planner.cost.Conditions;
 
-/** Tells an attempt's log when it waits for the sites, and when it computes again. */
-record WatchedFederation(Federation sites, RecoveryLog log) implements Federation {
+/** Tells an attempt's log and timer when it waits for the sites, and when it computes again. */
+record WatchedFederation(Federation sites, RecoveryLog log, AttemptTimer timer, Conditions conditions)
+        implements Federation {
     @Override
     public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException {
         log.waits();
+        boolean checks = work.values().stream().anyMatch(own -> !own.checks().isEmpty());
+        double delay = work.keySet().stream()
+                .mapToDouble(site -> conditions.rates(site).roundTripSeconds())
+                .max()
+                .orElse(0);
+        timer.begin(checks ? Phase.CHECKING : Phase.SCANNING, delay);
         Map<SiteId, List<Answer>> answers = sites.exchange(work);
+        timer.begin(Phase.COMPUTING);
         log.computesUnlessReplaying();
         return answers;
     }

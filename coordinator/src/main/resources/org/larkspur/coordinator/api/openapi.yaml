@@ -403,6 +403,11 @@ components:
           type: object
           additionalProperties: {type: number}
         printed: {type: array, items: {type: string}}
+        seconds:
+          description: Where the job's time went. Live while it runs, and absent unless it has run.
+          type: object
+          required: [queued, planning, links, scanning, checking, computing]
+          additionalProperties: {type: number}
         stats:
           description: Of the current attempt, and live while it runs.
           type: object
