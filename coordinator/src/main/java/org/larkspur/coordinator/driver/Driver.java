@@ -1,12 +1,14 @@
 package org.larkspur.coordinator.driver;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplyLog;
+import org.larkspur.accuracy.loops.ProvenLoop;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
@@ -17,6 +19,7 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.DescentChoice;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
@@ -49,7 +52,7 @@ public final class Driver implements Engine {
         Script script = compile(submission);
         Catalog catalog = consortium.catalog();
         Planner planner = new Planner(script, submission.args(), catalog, consortium);
-        Explanation explanation = planner.explain(Forcing.parse(options.force()));
+        Explanation explanation = planner.explain(Forcing.parse(options.force()), () -> ProvenLoop.objection(planner));
         LongLoops.check(script, submission.args(), catalog, explanation);
         rehearsed.keep(submission, planner);
         return explanation;
@@ -66,7 +69,22 @@ public final class Driver implements Engine {
         Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
         rehearsed.take(submission).ifPresent(planner::learnFrom);
         ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
-        return checked(planner, forcing, log, options.tolerance());
+        Plan plan = planner.plan(forcing);
+        Optional<DescentChoice> descent = planner.descentIn(plan);
+        if (descent.isPresent()) {
+            switch (ProvenLoop.run(planner, plan, descent.get().policy(), log, options.tolerance())) {
+                case ProvenLoop.Outcome.Proven(
+                        AccuracyVerdict.Vouched verdict,
+                        int passes,
+                        int evaluations,
+                        int turns) -> {
+                    return resultOf(verdict, new JobResult.Prediction(passes, evaluations, turns));
+                }
+                case ProvenLoop.Outcome.GivenUp(String reason) ->
+                    LOG.info("{} steps its loop beside a perturbed run, since {}", attempt, reason);
+            }
+        }
+        return checked(planner, plan, log, options.tolerance());
     }
 
     @Override
@@ -91,26 +109,25 @@ public final class Driver implements Engine {
     }
 
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
-    private JobResult checked(Planner planner, Forcing forcing, ReplyLog log, double tolerance)
-            throws InterruptedException {
-        Plan plan = planner.plan(forcing);
+    private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance) throws InterruptedException {
+        Forcing forcing = plan.forcing();
         AccuracyVerdict verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log)
                 .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
         return switch (verdict) {
-            case AccuracyVerdict.Vouched vouched -> resultOf(vouched);
+            case AccuracyVerdict.Vouched vouched -> resultOf(vouched, JobResult.Prediction.NONE);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             case AccuracyVerdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
-                checked(planner, forcing.asWritten(), log, tolerance);
+                checked(planner, planner.plan(forcing.asWritten()), log, tolerance);
             case AccuracyVerdict.Replan(Forcing safer) -> {
                 LOG.info("a premise failed; starting again with the rewrites of {}", safer.stages());
-                yield checked(planner, safer, log, tolerance);
+                yield checked(planner, planner.plan(safer), log, tolerance);
             }
             case AccuracyVerdict.Unstable unstable -> throw unstable.reason();
         };
     }
 
-    private static JobResult resultOf(AccuracyVerdict.Vouched vouched) {
+    private static JobResult resultOf(AccuracyVerdict.Vouched vouched, JobResult.Prediction prediction) {
         List<Progress.Output> outputs = vouched.result().outputs();
         return new JobResult(
                 IntStream.range(0, outputs.size())
@@ -120,6 +137,7 @@ public final class Driver implements Engine {
                                 outputs.get(i).names(),
                                 vouched.estimatedErrors().get(i)))
                         .toList(),
-                vouched.result().printed());
+                vouched.result().printed(),
+                prediction);
     }
 }

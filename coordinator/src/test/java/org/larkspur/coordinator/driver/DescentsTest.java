@@ -17,6 +17,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -321,8 +322,10 @@ class DescentsTest {
 
     @Test
     void aStepThatTheGateRefusesFailsTheJob() {
-        consortium.refuses = fragment -> RowExpr.inputsFirst(fragment.roots()).stream()
-                .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
+        consortium.refuses = fragment -> fragment instanceof Fragment.LogisticPath path
+                ? path.points().basis().get(0, 0) < -0.5
+                : RowExpr.inputsFirst(fragment.roots()).stream()
+                        .anyMatch(node -> node.op() instanceof RowOp.Product(Matrix factor) && factor.get(0, 0) < -0.5);
         scripts.assertFails(loop(DESCENT), ErrorCode.TOO_FEW_ROWS);
     }
 
@@ -337,7 +340,7 @@ class DescentsTest {
     }
 
     /** Eight columns of which one is an intercept and one skewed, a label, counts, a weight, an amount and a grade. */
-    private static Matrix loans() {
+    static Matrix loans() {
         return table(13, (row, col) -> {
             SplittableRandom random = new SplittableRandom(row);
             double common = random.nextGaussian();
