@@ -38,5 +38,5 @@ def test_a_site_and_its_doctor_dial_through_the_proxy(tmp_path, access, proxy_po
         assert (of_the_site := tunnels()) >= 2
 
         monkeypatch.setenv("JDK_JAVA_OPTIONS", proxied)
-        larkspur("doctor", tmp_path / "site.json")
+        assert larkspur("doctor", tmp_path / "site.json").stdout.startswith("VERDICT")
         assert tunnels() >= of_the_site + 2

@@ -33,6 +33,8 @@ public final class DoctorCommand extends CommandBase implements Callable<Integer
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // Without settings, gRPC would log every frame among the findings.
+        System.getProperties().putIfAbsent("logback.configurationFile", "site-logback.xml");
         List<Finding> findings = config == null ? ConsortiumChecks.of(access.connect()) : NodeChecks.of(config);
         TextTable table = new TextTable("VERDICT", "SUBJECT", "DETAIL");
         findings.forEach(finding -> table.add(finding.verdict(), finding.subject(), finding.detail()));
