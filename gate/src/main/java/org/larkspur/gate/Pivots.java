@@ -22,25 +22,41 @@ public final class Pivots {
     /** A little over one deviation always reaches an integer, if the column holds only integers. */
     private static final double ROUNDING_DEVIATIONS = 1.01;
 
+    /** A small sample's range is some three deviations, so this stays well within what is tolerable. */
+    private static final double SUITABLE_RANGES = 2.5;
+
     private Pivots() {}
 
     /** The median of each column whose sample huddles far from zero. Columns with zeros keep them exact. */
     public static double[] guess(List<double[]> sample, int cols) {
         double[] pivots = new double[Panel.widthFor(cols + 1)];
-        double[] values = new double[sample.size()];
         for (int col = 0; col < cols; col++) {
-            for (int row = 0; row < values.length; row++) {
-                values[row] = sample.get(row)[col];
-            }
-            Arrays.sort(values);
+            double[] values = sorted(sample, col);
             double median = values[values.length / 2];
             double spread = values[3 * values.length / 4] - values[values.length / 4];
-            boolean oneSigned = values[0] > 0 || values[values.length - 1] < 0;
-            if (oneSigned && Double.isFinite(median) && spread < Math.abs(median) / 4) {
+            if (isOneSigned(values) && Double.isFinite(median) && spread < Math.abs(median) / 4) {
                 pivots[col] = median;
             }
         }
         return pivots;
+    }
+
+    /** Whether pivots that were guessed from other rows are about as good for these as their own would be. */
+    public static boolean suit(double[] pivots, List<double[]> sample, int cols) {
+        double[] own = guess(sample, cols);
+        return IntStream.range(0, cols).filter(col -> own[col] != pivots[col]).allMatch(col -> {
+            double[] values = sorted(sample, col);
+            double range = values[values.length - 1] - values[0];
+            return isOneSigned(values) && Math.abs(values[values.length / 2] - pivots[col]) <= SUITABLE_RANGES * range;
+        });
+    }
+
+    private static double[] sorted(List<double[]> sample, int col) {
+        return sample.stream().mapToDouble(row -> row[col]).sorted().toArray();
+    }
+
+    private static boolean isOneSigned(double[] sorted) {
+        return sorted[0] > 0 || sorted[sorted.length - 1] < 0;
     }
 
     /** Whether some column was summed so far from its mean that digits were lost. */

@@ -15,22 +15,25 @@ final class GramKernel {
     private GramKernel() {}
 
     static void add(GramShape shape, Panel left, Panel right, double[] sums) {
+        for (int across = 0, at = 0; across < shape.wide(); at += shape.lengthAt(across), across += BLOCK_WIDTH) {
+            addStrip(shape, left, right, across, sums, at);
+        }
+    }
+
+    /** Adds the blocks of the wide side's columns from {@code across} on, to the sums from {@code start} on. */
+    static void addStrip(GramShape shape, Panel left, Panel right, int across, double[] sums, int start) {
         Panel narrow = shape.turned() ? right : left;
         Panel wide = shape.turned() ? left : right;
-        int at = 0;
-        for (int across = 0; across < shape.wide(); across += BLOCK_WIDTH) {
-            int height = shape.heightAt(across);
-            for (int down = 0; down < height; down += BLOCK_HEIGHT) {
-                addBlock(
-                        narrow.cells,
-                        Panel.start(down),
-                        wide.cells,
-                        Panel.start(across),
-                        left.rows() * STRIP_WIDTH,
-                        sums,
-                        at);
-                at += BLOCK_CELLS;
-            }
+        int height = shape.heightAt(across);
+        for (int down = 0, at = start; down < height; down += BLOCK_HEIGHT, at += BLOCK_CELLS) {
+            addBlock(
+                    narrow.cells,
+                    Panel.start(down),
+                    wide.cells,
+                    Panel.start(across),
+                    left.rows() * STRIP_WIDTH,
+                    sums,
+                    at);
         }
     }
 

@@ -18,11 +18,16 @@ public record GramShape(int leftCols, int rightCols, boolean symmetric) {
 
     /** The doubles that an accumulator holds. */
     public int length() {
-        int blocks = 0;
+        int length = 0;
         for (int across = 0; across < wide(); across += BLOCK_WIDTH) {
-            blocks += Math.ceilDiv(heightAt(across), BLOCK_HEIGHT);
+            length += lengthAt(across);
         }
-        return blocks * BLOCK_CELLS;
+        return length;
+    }
+
+    /** The doubles of the blocks that meet those of the wide side's columns that begin at {@code across}. */
+    int lengthAt(int across) {
+        return Math.ceilDiv(heightAt(across), BLOCK_HEIGHT) * BLOCK_CELLS;
     }
 
     boolean turned() {
@@ -56,7 +61,7 @@ public record GramShape(int leftCols, int rightCols, boolean symmetric) {
                     }
                 }
             }
-            base += Math.ceilDiv(height, BLOCK_HEIGHT) * BLOCK_CELLS;
+            base += lengthAt(across);
         }
         return table;
     }

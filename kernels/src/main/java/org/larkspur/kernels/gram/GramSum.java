@@ -8,9 +8,9 @@ import java.util.Arrays;
  * panel, so the error does not grow with the rows.
  */
 public final class GramSum {
-    private static final int PANELS_IN_A_SHARE = 64;
+    static final int PANELS_IN_A_SHARE = 64;
 
-    private final GramShape shape;
+    final GramShape shape;
     private final double[] total;
     private final double[] error;
 
@@ -35,17 +35,17 @@ public final class GramSum {
 
     /** Adds the sum of other rows. */
     public void merge(GramSum other) {
-        take(other.total);
-        take(other.error);
+        take(other.total, 0);
+        take(other.error, 0);
     }
 
-    private synchronized void take(double[] sums) {
+    synchronized void take(double[] sums, int start) {
         for (int i = 0; i < sums.length; i++) {
-            double before = total[i];
+            double before = total[start + i];
             double after = before + sums[i];
             double taken = after - before;
-            error[i] += (before - (after - taken)) + (sums[i] - taken);
-            total[i] = after;
+            error[start + i] += (before - (after - taken)) + (sums[i] - taken);
+            total[start + i] = after;
         }
     }
 
@@ -66,7 +66,7 @@ public final class GramSum {
 
         public void handIn() {
             if (panels > 0) {
-                take(sums);
+                take(sums, 0);
                 Arrays.fill(sums, 0);
                 panels = 0;
             }

@@ -53,11 +53,20 @@ final class MomentRows {
 
     /** A reader's memory, and that of a panel for each side. */
     long bytesPerAccumulator() {
+        return bytesPerReader() + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
+    }
+
+    long bytesPerReader() {
         return program.bytesPerFrame()
                 + derived.values().stream()
                         .mapToLong(DerivedTable::bytesPerReader)
-                        .sum()
-                + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
+                        .sum();
+    }
+
+    /** Empty unless the table is the X'X of a {@link DerivedTable}, without weights. */
+    Optional<DerivedTable> squaredColumns() {
+        return Optional.ofNullable(derived.get(moments.left()))
+                .filter(_ -> moments.symmetric() && moments.weight().equals(RowExpr.ONE));
     }
 
     BufferNeeds footprint() {

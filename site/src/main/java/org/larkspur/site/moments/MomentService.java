@@ -48,6 +48,7 @@ public final class MomentService {
     private final Scan scan;
     private final PlainAggregates plain;
     private final BuildQueue queue;
+    private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
     private final SharedBuilds<Key, AuditSample> auditSamples;
 
@@ -139,7 +140,7 @@ public final class MomentService {
             if (unshifted.orElse(null) instanceof Refusal refusal) {
                 return KeptTable.refused(refusal);
             }
-            TableBuilder builder = new TableBuilder(scan, consumerOf(request, key), moments);
+            TableBuilder builder = new TableBuilder(scan, overlaps, consumerOf(request, key), moments);
             return queue.run(
                     request.analyst(),
                     builder.bytes(),

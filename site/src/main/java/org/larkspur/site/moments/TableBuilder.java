@@ -8,13 +8,14 @@ import org.larkspur.gate.AuditedTable;
 import org.larkspur.gate.MomentAudit;
 import org.larkspur.gate.MomentSums;
 import org.larkspur.gate.Pivots;
+import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 
 /** Takes one table of moments through its passes and the gate. It blocks during each pass. */
-record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
+record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment.Moments moments) {
     /** One more pass puts a pivot within 1e-8 of the last one's distance from the mean, so two are plenty. */
     private static final int MOST_REPEATS = 2;
 
@@ -30,7 +31,7 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
     KeptTable build(Optional<MomentTable> unshifted) {
         MomentRows rows = new MomentRows(request, moments);
         TableConsumer first = new TableConsumer(rows, scan.isSharded() ? samplePivots() : Optional.empty());
-        Optional<Refusal> refusal = submit(first).refusal().or(rows::refusal);
+        Optional<Refusal> refusal = firstPass(first).refusal().or(rows::refusal);
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());
         }
@@ -44,6 +45,20 @@ record TableBuilder(Scan scan, Request request, Fragment.Moments moments) {
         }
         AuditedTable table = new AuditedTable(audit, unshifted);
         return new KeptTable(table.release(), Optional.of(table));
+    }
+
+    private PassResult firstPass(TableConsumer table) {
+        long rows = request.rows(moments.cohort().base());
+        Optional<DerivedTable> columns = table.rows.squaredColumns();
+        if (columns.isEmpty() || scan.isSharded() || !OverlappingTables.paysFor(rows, moments.resultCols())) {
+            return submit(table);
+        }
+        OverlapConsumer shared = new OverlapConsumer(table, columns.get(), overlaps, rows);
+        try {
+            return submit(shared);
+        } finally {
+            shared.leave();
+        }
     }
 
     private Optional<TableConsumer.Origin> samplePivots() {

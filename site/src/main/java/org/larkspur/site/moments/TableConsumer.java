@@ -23,7 +23,7 @@ import org.larkspur.site.scan.Tile;
 
 /** The pass that sums a table of moments, and takes the profiles from which the gate bounds its terms. */
 final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
-    private static final int SAMPLE_ROWS = 15;
+    static final int SAMPLE_ROWS = 15;
 
     /** The pivots of both sides, padded for {@link Panel#add}. */
     record Origin(double[] left, double[] right) {}
@@ -112,7 +112,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
         return new Origin(new double[Panel.widthFor(shape.leftCols())], new double[Panel.widthFor(shape.rightCols())]);
     }
 
-    private synchronized void adopt(Origin guessed) {
+    synchronized void adopt(Origin guessed) {
         origin = origin == null ? guessed : origin;
     }
 

@@ -30,7 +30,7 @@ final class BlockWorker implements AutoCloseable {
     private long lastCopyNanos;
 
     /** The consumers that have the same {@link ScanConsumer#derivedTable}, or none, by cohort. */
-    private record Section(List<Group> groups, List<TableStacks> stacks) {}
+    private record Section(List<Group> groups, List<TableStacks> stacks, List<Runnable> jointSteps) {}
 
     BlockWorker(ScanMeter meter, DiskWatch disks) {
         this.cache = new TileCache(disks);
@@ -105,13 +105,14 @@ final class BlockWorker implements AutoCloseable {
         for (List<ScanTask.Slot> ofSection : groupedBy(slots, slot -> slot.task().derivedTable)) {
             List<Group> groups = new ArrayList<>();
             Map<PanelSource, TableStacks> stacks = new LinkedHashMap<>();
+            Map<Class<?>, Runnable> jointSteps = new LinkedHashMap<>();
             for (List<ScanTask.Slot> ofCohort : groupedBy(ofSection, slot -> slot.task().cohort)) {
                 if (tilesInUse == tiles.size()) {
                     tiles.add(new Tile(cache));
                 }
-                groups.add(new Group(ofCohort, tiles.get(tilesInUse++), stacks));
+                groups.add(new Group(ofCohort, tiles.get(tilesInUse++), stacks, jointSteps));
             }
-            sections.add(new Section(groups, List.copyOf(stacks.values())));
+            sections.add(new Section(groups, List.copyOf(stacks.values()), List.copyOf(jointSteps.values())));
         }
         arranged = slots;
         showsRate = slots.stream().anyMatch(slot -> slot.task().countsFlopsExactly);
@@ -150,6 +151,7 @@ final class BlockWorker implements AutoCloseable {
         for (Group group : section.groups) {
             group.runSteps();
         }
+        section.jointSteps.forEach(Runnable::run);
         for (TableStacks ofTable : section.stacks) {
             ofTable.accumulate(cache);
         }

@@ -20,9 +20,13 @@ final class Group {
     private final long flopsPerRow;
     private int rowsSoFar;
 
-    Group(List<ScanTask.Slot> slots, Tile tile, Map<PanelSource, TableStacks> stacks) {
+    Group(
+            List<ScanTask.Slot> slots,
+            Tile tile,
+            Map<PanelSource, TableStacks> stacks,
+            Map<Class<?>, Runnable> jointSteps) {
         this.tile = tile;
-        TileSchedule schedule = new TileSchedule(tile, stacks);
+        TileSchedule schedule = new TileSchedule(tile, stacks, jointSteps);
         List<ScanTask> ownerOfStep = new ArrayList<>();
         for (ScanTask.Slot slot : slots) {
             slot.accumulator().join(schedule);

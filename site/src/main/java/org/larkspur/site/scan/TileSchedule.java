@@ -3,6 +3,8 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What one thread does on each tile for the consumers of one cohort: their products, then their steps, then their sums.
@@ -12,10 +14,12 @@ import java.util.Map;
 public final class TileSchedule {
     private final Tile tile;
     private final Map<PanelSource, TableStacks> stacks;
+    private final Map<Class<?>, Runnable> jointSteps;
     private final List<Step> steps = new ArrayList<>();
 
-    /** @param stacks shared with the other cohorts on the thread */
-    TileSchedule(Tile tile, Map<PanelSource, TableStacks> stacks) {
+    /** Both maps are shared with the other cohorts on the thread. */
+    TileSchedule(Tile tile, Map<PanelSource, TableStacks> stacks, Map<Class<?>, Runnable> jointSteps) {
+        this.jointSteps = jointSteps;
         this.tile = tile;
         this.stacks = stacks;
     }
@@ -28,6 +32,16 @@ public final class TileSchedule {
     /** Steps run in the order in which they were added, and never on a tile of no rows. */
     void add(Step step) {
         steps.add(step);
+    }
+
+    /** As {@link #add}. */
+    public void visit(Consumer<Tile> visitor) {
+        add(visitor::accept);
+    }
+
+    /** The thread's one step of this kind, which runs on each tile after every cohort's own. If it fails, all consumers do. */
+    public <T extends Runnable> T afterAllCohorts(Class<T> kind, Supplier<T> first) {
+        return kind.cast(jointSteps.computeIfAbsent(kind, _ -> first.get()));
     }
 
     /** Asks for the rows, each less the view's shifts and times its weight, to be added to {@code into} once the steps have run. */

@@ -1,0 +1,49 @@
+package org.larkspur.site.moments;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.larkspur.gate.Pivots;
+import org.larkspur.kernels.gram.GramSum;
+import org.larkspur.site.scan.DerivedTable;
+
+/** Finds, for an X'X whose pass begins, others under way with which it can share its rows' products. */
+final class TableOverlaps {
+    private record UnderWay(DerivedTable columns, OverlappingTables tables) {}
+
+    private final List<UnderWay> underWay = new ArrayList<>();
+
+    /**
+     * Joins the first whose pivots suit the cohort, or else starts with pivots of its own.
+     *
+     * @param sample a few of the cohort's rows
+     * @param rows how many the site has
+     */
+    synchronized OverlappingTables.Member join(DerivedTable columns, List<double[]> sample, long rows, GramSum sum) {
+        for (UnderWay other : underWay) {
+            if (other.columns.equals(columns) && Pivots.suit(other.tables.pivots(), sample, columns.cols())) {
+                var member = other.tables.join(sum);
+                if (member.isPresent()) {
+                    return member.get();
+                }
+            }
+        }
+        var tables = new OverlappingTables(columns.cols() + 1, Pivots.guess(sample, columns.cols()), rows);
+        // The cohort has yet to be judged. If it has only a row or two, its pivots are those rows, and no others may
+        // use them.
+        if (sample.size() == TableConsumer.SAMPLE_ROWS) {
+            underWay.add(new UnderWay(columns, tables));
+        }
+        return tables.join(sum).orElseThrow();
+    }
+
+    /** See {@link OverlappingTables.Member#leave}. */
+    void leave(OverlappingTables.Member member) {
+        try {
+            member.leave();
+        } finally {
+            synchronized (this) {
+                underWay.removeIf(other -> other.tables.isEmpty());
+            }
+        }
+    }
+}
