@@ -28,8 +28,9 @@ public final class AuditedTable {
         weights = audit.sums().weights();
         faultyColumns = audit.faultyColumns();
         int cols = table.cells().cols();
-        inRange = IntStream.range(0, table.cells().values().length)
-                .noneMatch(cell -> table.isOutOfRange(cell / cols, cell % cols));
+        inRange = table.isPlainlyInRange()
+                || IntStream.range(0, table.cells().values().length)
+                        .noneMatch(cell -> table.isOutOfRange(cell / cols, cell % cols));
     }
 
     /** The left side stands for both, since only symmetric tables are multiplied with. */

@@ -60,6 +60,20 @@ public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Opt
                 || isTiny(totalWeight);
     }
 
+    /** A quick test that no cell {@link #isOutOfRange}. It may fail although none is. */
+    public boolean isPlainlyInRange() {
+        return !cells.isZero() && areModerate(cells) && areModerate(leftPivot) && areModerate(rightPivot);
+    }
+
+    private static boolean areModerate(Matrix values) {
+        for (double value : values.values()) {
+            if (Math.abs(value) > SafeRange.LARGEST / 2 || isTiny(value)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static double sizeOf(double sum, Matrix pivots, int at) {
         return Math.abs(sum) + (at < pivots.cols() ? Math.abs(pivots.get(0, at)) : 0);
     }

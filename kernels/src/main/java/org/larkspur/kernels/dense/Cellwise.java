@@ -72,6 +72,8 @@ public final class Cellwise {
     public static Matrix repeat(Matrix input, int rows, int cols) {
         if (input.rows() == rows && input.cols() == cols) {
             return input;
+        } else if (input.values().length == 1) {
+            return Matrix.filled(rows, cols, input.get(0, 0));
         }
         return tabulate(rows, cols, (row, col) -> input.get(input.rows() == 1 ? 0 : row, input.cols() == 1 ? 0 : col));
     }

@@ -182,12 +182,17 @@ public final class SolverRanges {
 
     /** Scaled by the largest cell, so that the squares neither overflow nor underflow. */
     public static double norm(double[] cells) {
-        double largest = Arrays.stream(cells).map(Math::abs).max().orElse(0);
-        return largest == 0 || !Double.isFinite(largest)
-                ? largest
-                : largest
-                        * Math.sqrt(Arrays.stream(cells)
-                                .map(cell -> (cell / largest) * (cell / largest))
-                                .sum());
+        double largest = 0;
+        for (double cell : cells) {
+            largest = Math.max(largest, Math.abs(cell));
+        }
+        if (largest == 0 || !Double.isFinite(largest)) {
+            return largest;
+        }
+        double squares = 0;
+        for (double cell : cells) {
+            squares += (cell / largest) * (cell / largest);
+        }
+        return largest * Math.sqrt(squares);
     }
 }

@@ -72,7 +72,12 @@ public record Discontinuities(Rounding rounding, int line, List<Central> operand
     }
 
     boolean hasRoundedOperand() {
-        return operands.stream().anyMatch(Central::isRounded);
+        for (Central operand : operands) {
+            if (operand.isRounded()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A tie of exact values is safe. One at zero is left to {@link Rounding#cancelled}. */

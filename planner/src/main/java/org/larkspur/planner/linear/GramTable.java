@@ -3,12 +3,12 @@ package org.larkspur.planner.linear;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.RowCombination;
 
 /** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
 public final class GramTable {
@@ -16,6 +16,12 @@ public final class GramTable {
     static final double LARGEST_HARMLESS_SCALE = 0x1p80;
 
     private final double[] cells;
+
+    /** Copies of cells that every product reads, and that lie far apart in the table. */
+    private final double[] lastRow;
+
+    private final double[] lastColumn;
+    private final double[] squares;
     private final BalancedCells balanced;
     private final int width;
     private final Axis left;
@@ -38,6 +44,11 @@ public final class GramTable {
         this.left = Axis.of(coverage.left(), table.leftPivot());
         this.right = Axis.of(coverage.right(), table.rightPivot());
         this.symmetric = coverage.key().left().equals(coverage.key().right());
+        this.lastRow = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
+        this.lastColumn = new double[left.ones() + 1];
+        this.squares = new double[Math.min(left.ones(), right.ones())];
+        Arrays.setAll(lastColumn, at -> cells[at * width + right.ones()]);
+        Arrays.setAll(squares, at -> cells[at * width + at]);
         this.balanced = new BalancedCells(table.cells(), balances, symmetric);
         this.weighted = !coverage.key().weight().equals(RowExpr.ONE);
         this.leftCells = typicalCells(true, balances);
@@ -47,6 +58,9 @@ public final class GramTable {
     /** A cell that is out of range is treated as withheld, so whatever needs it is taken from the rows. */
     private static double[] usableCells(MomentTable table) {
         double[] shared = table.cells().values();
+        if (table.isPlainlyInRange()) {
+            return shared;
+        }
         double[] usable = shared;
         int cols = table.cells().cols();
         for (int row = 0; row < table.cells().rows(); row++) {
@@ -88,41 +102,33 @@ public final class GramTable {
         double[] norms = new double[second.length];
         boolean[] fractions = new boolean[second.length];
         double[] totals = new double[second.length];
-        double[] ofOnes = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
         for (int j = 0; j < second.length; j++) {
             offsets[j] = right.offsetOf(second[j]);
             terms[j] = right.termsOf(second[j]);
             norms[j] = normOf(second[j]);
             fractions[j] = right.hasFractions(second[j]);
-            totals[j] = dot(second[j], offsets[j], ofOnes);
+            totals[j] = dot(second[j], offsets[j], lastRow);
         }
-        // The compiler vectorizes a loop only if it reads and writes all its arrays at one index, so each row is
-        // copied.
-        double[] row = new double[width];
-        double[] sums = new double[width];
-        double[] rounded = new double[width];
+        RowCombination rows = new RowCombination(cells, width);
         for (int i = 0; i < first.length; i++) {
-            Arrays.fill(sums, 0);
-            Arrays.fill(rounded, 0);
+            rows.clear();
             LinearColumn line = first[i];
             for (int e = 0; e < line.index().length; e++) {
                 int at = left.position[line.index()[e]];
                 double coef = line.coef()[e];
-                System.arraycopy(cells, at * width, row, 0, width);
                 // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap
                 // is NaN, on either side, and the columns' sums show the gaps.
-                if (coef != 0 || !Double.isFinite(row[right.ones()])) {
-                    addRow(row, coef, sums);
-                }
-                if (sizesTerms && !isWhole(coef)) {
-                    addSizes(row, coef, rounded);
+                if (coef != 0 || !Double.isFinite(cells[at * width + right.ones()])) {
+                    rows.add(at, coef, sizesTerms && !isWhole(coef));
                 }
             }
             double offset = left.offsetOf(line);
             double ownTerms = left.termsOf(line);
             double ownNorm = normOf(line);
             boolean ownFractions = left.hasFractions(line);
-            addRow(ofOnes, offset, sums);
+            rows.add(left.ones(), offset, false);
+            double[] sums = rows.sums();
+            double[] rounded = rows.sizes();
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 // The script's rows would each have been rounded at the size of their terms, alike or at random.
                 double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
@@ -191,12 +197,10 @@ public final class GramTable {
      * up. The script scales first, so its terms need not have vanished.
      */
     boolean mayHaveVanished(LinearColumn[] first, LinearColumn[] second, boolean diagonal) {
-        double[] lefts = Arrays.stream(first)
-                .mapToDouble(line -> scaleOf(line, this::leftSum))
-                .toArray();
-        double[] rights = Arrays.stream(second)
-                .mapToDouble(line -> scaleOf(line, this::rightSum))
-                .toArray();
+        double[] lefts = new double[first.length];
+        double[] rights = new double[second.length];
+        Arrays.setAll(lefts, i -> scaleOf(first[i], left, lastColumn));
+        Arrays.setAll(rights, j -> scaleOf(second[j], right, lastRow));
         for (int i = 0; i < first.length; i++) {
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 if (lefts[i] * rights[j] > LARGEST_HARMLESS_SCALE && meetOnlyInZeros(first[i], second[j])) {
@@ -208,10 +212,10 @@ public final class GramTable {
     }
 
     /** Zero for a line whose columns are all zeros or constants, of which nothing can have vanished. */
-    private double scaleOf(LinearColumn line, IntToDoubleFunction sumOfColumn) {
+    private double scaleOf(LinearColumn line, Axis axis, double[] sums) {
         double largest = 0;
         for (int col : line.index()) {
-            largest = Math.max(largest, Math.abs(sumOfColumn.applyAsDouble(col)));
+            largest = Math.max(largest, Math.abs(sums[axis.position[col]]));
         }
         double slopes = line.slopes();
         return largest == 0 || slopes == 0 ? 0 : Math.max(1, slopes) * (weighted ? Math.max(1, largest) : 1);
@@ -275,21 +279,13 @@ public final class GramTable {
                         .anyMatch(other -> Math.abs(cells[first ? at * width + other : other * width + at]) > 0);
     }
 
-    private double leftSum(int col) {
-        return cells[left.position[col] * width + right.ones()];
-    }
-
-    private double rightSum(int col) {
-        return cells[left.ones() * width + right.position[col]];
-    }
-
     /** What a line's sum of squares would be if its parts did not cancel each other. */
     double squaresWithoutCancellation(LinearColumn line) {
         double offset = left.offsetOf(line);
         double sum = offset * offset * Math.abs(cells[cells.length - 1]);
         for (int e = 0; e < line.index().length; e++) {
             int at = left.position[line.index()[e]];
-            sum += line.coef()[e] * line.coef()[e] * Math.abs(cells[at * width + at]);
+            sum += line.coef()[e] * line.coef()[e] * Math.abs(squares[at]);
         }
         return sum;
     }
@@ -298,18 +294,6 @@ public final class GramTable {
     private double normOf(LinearColumn line) {
         double squares = symmetric ? squaresWithoutCancellation(line) : 0;
         return Double.isFinite(squares) ? Math.sqrt(squares) : 0;
-    }
-
-    private static void addRow(double[] row, double factor, double[] sums) {
-        for (int col = 0; col < sums.length; col++) {
-            sums[col] += factor * row[col];
-        }
-    }
-
-    private static void addSizes(double[] row, double factor, double[] sizes) {
-        for (int col = 0; col < sizes.length; col++) {
-            sizes[col] += Math.abs(factor * row[col]);
-        }
     }
 
     /** As {@code value % 1 == 0}, which is slow. */
