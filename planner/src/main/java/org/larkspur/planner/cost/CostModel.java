@@ -12,6 +12,7 @@ import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.PlanNode;
@@ -20,6 +21,9 @@ import org.larkspur.planner.rewrite.SiteGroups;
 /** The prices that a {@link CostTally} is made with. It remembers the conditions as it first saw them, so that bills compare. */
 public final class CostModel {
     private static final int TABLES_REMEMBERED = 1 << 14;
+
+    private static final int PASSES_OF_A_PREDICTION = 10;
+    private static final int RANK_OF_A_PATH = 40;
 
     private final SiteGroups groups;
     private final Conditions conditions;
@@ -37,6 +41,22 @@ public final class CostModel {
         tally.charge(node, passes.iterator());
         tally.endRound();
         return tally.seconds();
+    }
+
+    /** Of running a descent ahead: the design's X'X, the passes of the guess, and one over the whole path. */
+    public Estimate ofPrediction(RowExpr design, long turns) {
+        GroupRates group = ratesOf(groups.mapOf(design.datasets()).getFirst(), 0);
+        int cols = design.cols();
+        long rank = Math.min(turns, RANK_OF_A_PATH);
+        long out = group.sites() * Double.BYTES * (cols * (cols / 2 + 2 * rank + turns));
+        long in = group.sites() * Double.BYTES * rank * (3L * cols + turns);
+        double flops = (double) cols * cols + 8.0 * rank * cols + 4.0 * Math.min(rank * (cols + turns), turns * cols);
+        double ofPass = group.secondsOfATrip() + cols * group.secondsPerColumn();
+        return Estimate.of(
+                        PASSES_OF_A_PREDICTION,
+                        PASSES_OF_A_PREDICTION,
+                        PASSES_OF_A_PREDICTION * ofPass + flops * group.secondsPerFlop())
+                .plus(Estimate.ofTraffic(out, in, (out + in) * group.secondsPerByte()));
     }
 
     Load loadOf(Coverage table) {
