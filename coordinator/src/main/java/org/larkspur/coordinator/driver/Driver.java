@@ -19,6 +19,7 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.DescentChoice;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.Forcing;
@@ -39,6 +40,7 @@ public final class Driver implements Engine {
 
     private final Consortium consortium;
 
+    private final CentralCores cores = new CentralCores();
     private final Combine combine = new Combine();
     private final PlannerCache rehearsed = new PlannerCache();
 
@@ -68,7 +70,16 @@ public final class Driver implements Engine {
         Conditions conditions = recovery.conditions(consortium);
         Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
         rehearsed.take(submission).ifPresent(planner::learnFrom);
-        ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
+        try (CentralCores.Share share = cores.shareOf(MemoryAccount.current())) {
+            ReplyLog log = new ReplyLog(
+                    recovery.replies(share.whileAsking(new SiteReplies(federation, combine))), MOST_BYTES_LOGGED);
+            return ScopedValue.where(MemoryAccount.OF_JOB, share)
+                    .call(() -> run(attempt, planner, forcing, options, log));
+        }
+    }
+
+    private JobResult run(AttemptId attempt, Planner planner, Forcing forcing, RunOptions options, ReplyLog log)
+            throws InterruptedException {
         Plan plan = planner.plan(forcing);
         Optional<DescentChoice> descent = planner.descentIn(plan);
         if (descent.isPresent()) {
