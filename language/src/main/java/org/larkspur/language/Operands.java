@@ -30,7 +30,7 @@ public final class Operands {
             for (int cell = 0; cell < operand.size(); cell++) {
                 Range range = operand.full().get(cell).widened(ALIKE);
                 // Each cell has a weight of its own, so that one change does not make up for another.
-                double weight = 1 + position + cell * GOLDEN_RATIO % 1;
+                double weight = 1 + position + (cell * GOLDEN_RATIO - Math.floor(cell * GOLDEN_RATIO));
                 if (range.isOpen() || Double.isFinite(range.low())) {
                     low += weight * range.low();
                     high += weight * range.high();

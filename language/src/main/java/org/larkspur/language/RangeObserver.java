@@ -27,6 +27,11 @@ public interface RangeObserver {
         return false;
     }
 
+    /** Whether the run may be compared with one that takes another arm of a branch, and so needs its {@link Operands}. */
+    default boolean comparesArms() {
+        return true;
+    }
+
     /** Hears of each value that goes into a recipe for the sites, and of the samples of its errors, if there are any. */
     void broadcasts(RangedMatrix value, Optional<Matrix> errors);
 

@@ -63,6 +63,11 @@ public final class ProvenRanges implements RangeObserver, Rounding {
     }
 
     @Override
+    public boolean comparesArms() {
+        return false;
+    }
+
+    @Override
     public boolean proves() {
         return true;
     }

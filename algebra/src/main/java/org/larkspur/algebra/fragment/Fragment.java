@@ -1,7 +1,8 @@
 package org.larkspur.algebra.fragment;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -191,7 +192,9 @@ public sealed interface Fragment {
 
     /** The operands and the filters. */
     default List<RowExpr> roots() {
-        return Stream.concat(operands().stream(), cohort().filters().stream()).toList();
+        List<RowExpr> roots = new ArrayList<>(operands());
+        roots.addAll(cohort().filters());
+        return Collections.unmodifiableList(roots);
     }
 
     default Lineage lineage() {

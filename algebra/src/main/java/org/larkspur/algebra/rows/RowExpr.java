@@ -4,10 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ public final class RowExpr {
     private final int cols;
     private final Lineage lineage;
     private final Set<DatasetName> datasets;
+    private final int salt = ThreadLocalRandom.current().nextInt();
 
     private RowExpr(RowOp op, List<RowExpr> inputs) {
         this.op = op;
@@ -176,23 +178,40 @@ public final class RowExpr {
      */
     public static List<RowExpr> inputsFirst(Collection<RowExpr> roots, Predicate<RowExpr> known) {
         List<RowExpr> order = new ArrayList<>();
-        Map<RowExpr, Boolean> listed = new IdentityHashMap<>();
+        Map<Instance, Boolean> listed = new HashMap<>();
         Deque<RowExpr> open = new ArrayDeque<>(roots);
         while (!open.isEmpty()) {
             RowExpr node = open.peek();
-            Boolean state = listed.get(node);
+            Instance key = new Instance(node);
+            Boolean state = listed.get(key);
             if (state == null && !known.test(node)) {
-                listed.put(node, false);
-                node.inputs.reversed().forEach(open::push);
+                listed.put(key, false);
+                for (int i = node.inputs.size() - 1; i >= 0; i--) {
+                    open.push(node.inputs.get(i));
+                }
             } else {
                 open.pop();
                 if (state != null && !state) {
-                    listed.put(node, true);
+                    listed.put(key, true);
                     order.add(node);
                 }
             }
         }
         return order;
+    }
+
+    /** The very object. An identity hash would do, but each new node's first one is a slow call into the JVM. */
+    private record Instance(RowExpr node) {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(Object other) {
+            return other instanceof Instance that && node == that.node;
+        }
+
+        @Override
+        public int hashCode() {
+            return node.salt;
+        }
     }
 
     public static List<RowExpr> inputsFirst(Collection<RowExpr> roots) {
@@ -203,9 +222,9 @@ public final class RowExpr {
     public static Set<DatasetName> datasetsOf(List<RowExpr> exprs) {
         Set<DatasetName> all = Set.of();
         for (RowExpr expr : exprs) {
-            if (expr.datasets.containsAll(all)) {
+            if (all.isEmpty() || expr.datasets.equals(all) || expr.datasets.containsAll(all)) {
                 all = expr.datasets;
-            } else if (!all.containsAll(expr.datasets)) {
+            } else if (!expr.datasets.isEmpty() && !all.containsAll(expr.datasets)) {
                 all = Stream.concat(all.stream(), expr.datasets.stream()).collect(Collectors.toUnmodifiableSet());
             }
         }

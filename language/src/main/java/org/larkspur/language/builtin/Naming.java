@@ -80,9 +80,13 @@ public final class Naming {
             case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
             case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
-            case String name when name.startsWith("row") -> new Labels(plain(first.rows()), List.of());
-            case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
-            default -> cellwise(given, result);
+            // One case with a guard would have the name compared with each of the others in turn.
+            default ->
+                call.name().startsWith("row")
+                        ? new Labels(plain(first.rows()), List.of())
+                        : call.name().startsWith("col")
+                                ? new Labels(List.of(), plain(first.cols()))
+                                : cellwise(given, result);
         };
         Value named = TextColumns.after(call, operands, result, labels.on(result));
         for (List<Column> axis :

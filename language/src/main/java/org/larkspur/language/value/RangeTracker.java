@@ -150,7 +150,9 @@ public final class RangeTracker {
     void computed(Lazy<?> node) {
         Track track = inherited(node);
         RangedMatrix[] inputs = inputsOf(node, input -> rangesOf(input, track));
-        track.operands.add(track.instruction, inputs);
+        if (observer.comparesArms()) {
+            track.operands.add(track.instruction, inputs);
+        }
         if (observer.proves() && !provable.allow(node)) {
             throw undecided("the sign of a zero");
         }
