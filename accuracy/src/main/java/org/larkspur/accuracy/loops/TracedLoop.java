@@ -23,8 +23,12 @@ import org.larkspur.planner.loops.LogisticAggregate;
 final class TracedLoop {
     private final Planner planner;
     private final Recognition recognition = new Recognition();
-    private final AnsweredLoop run = new AnsweredLoop(GuessedReplies.madeUp());
-    private final ProvenRanges ranges = new ProvenRanges(recognition, Optional.empty(), Optional.empty(), run::find);
+
+    /** These two are null once the run has ended, since they hold tens of megabytes. */
+    private AnsweredLoop run = new AnsweredLoop(GuessedReplies.madeUp());
+
+    private ProvenRanges ranges = new ProvenRanges(recognition, Optional.empty(), Optional.empty(), run::find);
+    private Matrix start;
     private ModelQuestions questions;
     private final Set<AggregateHistory.Kind> restingOnLoop = new HashSet<>();
     private final Set<AggregateHistory.Kind> apartFromLoop = new HashSet<>();
@@ -84,6 +88,9 @@ final class TracedLoop {
                 Collections.disjoint(restingOnLoop, apartFromLoop),
                 "one aggregate is taken both with and without its coefficients");
         Recurrence _ = recognition.recurrence();
+        start = run.points().get(run.points().turns().getFirst());
+        run = null;
+        ranges = null;
         return this;
     }
 
@@ -102,7 +109,7 @@ final class TracedLoop {
 
     /** The first turn's point, which rests on no gradient. */
     Matrix start() {
-        return run.points().get(run.points().turns().getFirst());
+        return start;
     }
 
     /** The script as far as its last other aggregate. */
