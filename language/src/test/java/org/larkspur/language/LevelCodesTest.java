@@ -80,6 +80,11 @@ class LevelCodesTest {
                 "w = mean(y); while (abs(w) > 0.001) { w = w / 2 }; r = colMeans(X)",
                 "if (mean(y ^ 2) > 0) { r = mean(h) }",
                 "r = h == 36",
+                "r = X == 36",
+                "r = 2 != t(X)",
+                "r = X[, 4:5] == matrix('0 36', 1, 2)",
+                "r = outer(h, matrix('36 60', 1, 2), '==')",
+                "r = replace(target = X, pattern = 36, replacement = 0)",
                 "r = 0 != h",
                 "r = h == 2",
                 "r = t(h) == 36",
@@ -135,6 +140,8 @@ class LevelCodesTest {
     @ValueSource(
             strings = {
                 "r = colMeans(X + 0)",
+                "r = colSums(X != 0) + colSums(replace(target = X, pattern = -999, replacement = 0) != 0)",
+                "r = colSums(X[, 4:5] != matrix('36 0', 1, 2))",
                 "r = colSums(is.na(X)) + colSums(X != X) + sum(h == 1) + sum(h < h)",
                 "r = colSums(toOneHot(h, 3))",
                 "[r, shares] = confusionMatrix(h, h)",

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -55,7 +56,11 @@ public final class LevelCodes {
         String name = call.name().equals("outer") || call.name().equals("ppred") ? call.text("op") : call.name();
         return switch (name) {
             case AS_NUMBERS, "nrow", "ncol", "length", "colnames", "rownames", "levels", "fold" -> List.of();
-            case "t", "[", "[<-", "cbind", "rbind", "append", "list", "as.list", "replace" -> List.of();
+            case "t", "[", "[<-", "cbind", "rbind", "append", "list", "as.list" -> List.of();
+            case "replace" -> {
+                requireCode(call, call.value("target"), call.value("pattern"));
+                yield List.of();
+            }
             case "is.na", "isNA", "is.nan", "isNaN", "is.infinite", "isInf", "is.element" -> List.of();
             case "write", "print", "toString", "ifRefused", "as.scalar", "castAsScalar" -> List.of();
             case "as.matrix" -> Conversions.unwrapped(call.value("x")) instanceof Items ? call.all() : List.of();
@@ -92,17 +97,47 @@ public final class LevelCodes {
 
     /** {@code X[, "term"] == 36} is meant for the level "36" or "36 months", and not for the 36th. */
     private static void requireCode(Call call, Value coded, Value other) {
-        Labels labels = Labels.of(Conversions.unwrapped(coded));
-        Optional<Column> text = labels.only().or(labels.turned()::only).filter(TextColumns::holdsCodes);
-        if (text.isEmpty() || !(Conversions.unwrapped(other) instanceof Central scalar && scalar.isScalar())) {
+        if (!(Conversions.unwrapped(other) instanceof Central numbers) || TextColumns.isIn(numbers)) {
             return;
         }
-        String name = TextColumns.originOf(text.get());
+        Labels labels = Labels.of(Conversions.unwrapped(coded));
+        boolean aimed = numbers.isScalar()
+                && !call.name().equals("replace")
+                && labels.only().or(labels.turned()::only).isPresent();
+        boolean eachMeetsAll =
+                (numbers.rows() == 1 && numbers.cols() == 1) || call.name().equals("outer");
+        if (eachMeetsAll || numbers.rows() == 1) {
+            requireCodes(call, labels.cols(), numbers, aimed);
+        }
+        if (eachMeetsAll || numbers.cols() == 1) {
+            requireCodes(call, labels.rows(), numbers, aimed);
+        }
+    }
+
+    /** A vector has either a number for each column, or several for one column. */
+    private static void requireCodes(Call call, List<Column> columns, Central vector, boolean aimed) {
+        for (int at = 0; at < columns.size(); at++) {
+            if (TextColumns.holdsCodes(columns.get(at))) {
+                double[] numbers = call.graph().need(vector).values();
+                requireCodes(
+                        call,
+                        columns.get(at),
+                        numbers.length == columns.size() ? new double[] {numbers[at]} : numbers,
+                        aimed);
+            }
+        }
+    }
+
+    /** @param aimed whether the script tests this column alone for one number, which should then be a code */
+    private static void requireCodes(Call call, Column text, double[] numbers, boolean aimed) {
+        String name = TextColumns.originOf(text);
         Optional<List<String>> filled = call.graph().filledText().levelsOf(name);
-        List<String> levels = TextColumns.hasLostLevels(text.get())
-                ? filled.orElse(List.of())
-                : text.get().levels();
-        if (!levels.isEmpty() && isMistaken(call.graph().need(scalar).get(0, 0), levels, filled.isPresent())) {
+        List<String> levels = TextColumns.hasLostLevels(text) ? filled.orElse(List.of()) : text.levels();
+        boolean countsTheCodes =
+                numbers.length > 1 && IntStream.range(0, numbers.length).allMatch(at -> numbers[at] == at + 1);
+        if (!levels.isEmpty()
+                && !countsTheCodes
+                && DoubleStream.of(numbers).anyMatch(number -> isMistaken(number, levels, filled.isPresent(), aimed))) {
             throw Errors.script(
                     "column '%s' is text, and is compared with a number".formatted(name),
                     "Put the level in quotes. Its levels are %s. If you mean a level's position in the schema, write X[, \"%s\"] + 0."
@@ -110,16 +145,19 @@ public final class LevelCodes {
         }
     }
 
-    /** A column that has been filled may hold any number, and most often 0 or the one after its last code. */
-    private static boolean isMistaken(double number, List<String> levels, boolean filled) {
-        String digits = Long.toString((long) number);
+    /**
+     * A column that has been filled may hold any number, and most often 0 or the one after its last code. {@code X == 0} on a
+     * whole table is meant for its numbers, and is rightly false in a text column unless a level is spelled so.
+     */
+    private static boolean isMistaken(double number, List<String> levels, boolean filled, boolean aimed) {
+        String digits = number == Math.rint(number) ? Long.toString((long) number) : Double.toString(number);
         if (number >= 1 && number <= levels.size() && number == Math.rint(number)) {
             return levels.contains(digits) && !levels.get((int) number - 1).equals(digits);
-        } else if (filled) {
-            return number > levels.size() + 1
-                    && levels.stream().flatMap(NOT_DIGITS::splitAsStream).anyMatch(digits::equals);
+        } else if (!filled && (aimed || levels.contains(digits))) {
+            return !Double.isNaN(number);
         }
-        return !Double.isNaN(number);
+        return number > levels.size() + 1
+                && levels.stream().flatMap(NOT_DIGITS::splitAsStream).anyMatch(digits::equals);
     }
 
     /** {@code removeEmpty(target=diag(mask), margin="rows") %*% X}. A short pooled run writes that factor out. */
