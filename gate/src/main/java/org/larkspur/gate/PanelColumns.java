@@ -12,8 +12,14 @@ import org.larkspur.kernels.scan.RowPanel;
  * @param shifts for each of the panel's columns, up to its stride
  * @param rawShifts likewise, the shifts that give back the dataset's own cells
  * @param dense the panel's columns whose zeros are not expected to vouch for their variety
+ * @param split the shifts, as a sum over the rows takes them off
  */
-public record PanelColumns(int[] positions, double[] scales, double[] shifts, double[] rawShifts, int[] dense) {
+public record PanelColumns(
+        int[] positions, double[] scales, double[] shifts, double[] rawShifts, int[] dense, SplitShifts split) {
+    public PanelColumns(int[] positions, double[] scales, double[] shifts, double[] rawShifts, int[] dense) {
+        this(positions, scales, shifts, rawShifts, dense, SplitShifts.of(shifts, rawShifts));
+    }
+
     /** A panel that holds the operand's columns in their order, but for a scale each. */
     public static PanelColumns scaledBy(double[] scales) {
         int cols = scales.length;

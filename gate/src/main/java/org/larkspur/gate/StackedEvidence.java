@@ -71,7 +71,7 @@ public final class StackedEvidence {
         private int batchRows;
         private double batchWeight;
 
-        /** Where a tile's shifted products must be added, after {@link #expect}. */
+        /** Where a tile's products must be added, after {@link #expect}, with its cells less the {@link SplitShifts#coarse}. */
         public double[] batch() {
             return batch;
         }
@@ -100,6 +100,7 @@ public final class StackedEvidence {
         }
 
         private void closeBatch() {
+            columns.split().takeRestsOff(batch, batchWeight);
             synchronized (StackedEvidence.this) {
                 sums.closeBatch(batch, batchWeight, ownWeights.mass());
                 batches += batchRows > 0 ? 1 : 0;

@@ -32,7 +32,7 @@ public final class TileSchedule {
 
     /** Asks for the rows, each less the view's shifts and times its weight, to be added to {@code into} once the steps have run. */
     void accumulate(FoldedView view, double[] weights, double[] into) {
-        double[] shifts = view.columns().shifts();
+        double[] shifts = view.columns().split().coarse();
         if (view.isShifted()) {
             stacksOn(view).shiftedSums(tile).push(weights, shifts, into, view.firstCol(), view.endCol());
         } else {

@@ -171,6 +171,22 @@ class FoldedRoundingTest {
         }
     }
 
+    @Test
+    void theRoundingsOfCentredFlagsDoNotAddUpInAWideSum(@TempDir Path spill) {
+        int rows = 200_000;
+        List<Integer> order = new ArrayList<>(IntStream.range(0, rows).boxed().toList());
+        Collections.shuffle(order, random);
+        try (Lender other =
+                new Lender(Map.of(LOANS, table(rows, 8, (row, col) -> order.get(row) % 10 <= col ? 1 : 0)), spill)) {
+            for (int col = 0; col < 8; col++) {
+                double share = (col + 1) / 10.0;
+                Cells sums = (Cells) other.answer(new Fragment.Sums(EVERYONE, zip(other.read(LOANS), SUBTRACT, share)));
+                double exact = Math.fma(-rows, share, rows / 10.0 * (col + 1));
+                assertThat(Math.abs(sums.values().get(0, col) - exact)).isLessThan(1e-13);
+            }
+        }
+    }
+
     /** 49 times the reciprocal of 49 is under 1, so that error would add up over the rows. */
     @Test
     void aNarrowSumOfWholeQuotientsIsExact(@TempDir Path spill) {
