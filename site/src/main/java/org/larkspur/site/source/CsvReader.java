@@ -89,7 +89,7 @@ final class CsvReader extends FormatReader {
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
             this.cells = new double[fields.size()];
-            this.totals = new Totals(fields);
+            this.totals = new Totals(fields, keyAt >= 0);
         }
 
         void run() throws IOException {

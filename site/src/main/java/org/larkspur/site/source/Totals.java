@@ -1,10 +1,13 @@
 package org.larkspur.site.source;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 
 /** Adds up a file's numbers, to tell a line of totals from a borrower. */
@@ -15,7 +18,7 @@ final class Totals {
     private static final Pattern AVERAGE = Pattern.compile("(?i)(average|mean|avg|mittelwert|moyenne):?");
 
     /** The cells may be rounded for show, and their total not. */
-    private static final double LABELLED_TOLERANCE = 1e-3;
+    static final double ROUNDED_FOR_SHOW = 1e-3;
 
     /** Without a label the numbers alone must leave no doubt: many of them, and a close match. */
     private static final double TOLERANCE = 1e-6;
@@ -29,8 +32,10 @@ final class Totals {
     private final double[] runnerUp;
     private final long[] lineOfLargest;
     private final long[] terms;
+    private final Subtotals[][] subtotals;
 
-    Totals(List<FormatReader.Field> fields) {
+    /** @param keyed whether the rows have keys, which a subtotal would lack */
+    Totals(List<FormatReader.Field> fields, boolean keyed) {
         this.fields = fields;
         this.numeric = IntStream.range(0, fields.size())
                 .filter(at -> fields.get(at).kind() == Column.Kind.NUMBER)
@@ -40,6 +45,13 @@ final class Totals {
         this.runnerUp = new double[fields.size()];
         this.lineOfLargest = new long[fields.size()];
         this.terms = new long[fields.size()];
+        this.subtotals = new Subtotals[fields.size()][];
+        Arrays.setAll(
+                subtotals,
+                _ -> Stream.of(Subtotals.Place.values())
+                        .filter(_ -> !keyed)
+                        .map(Subtotals::new)
+                        .toArray(Subtotals[]::new));
     }
 
     /** The row's first cell that is not empty, if it says "Total" or the like, or in the last row "Average". */
@@ -69,6 +81,9 @@ final class Totals {
             if (size > 0) {
                 sums[at] += cells[at];
                 terms[at]++;
+                for (Subtotals groups : subtotals[at]) {
+                    groups.add(cells[at], line);
+                }
                 if (size > runnerUp[at]) {
                     rank(at, cells[at], line);
                 }
@@ -96,8 +111,8 @@ final class Totals {
                 .filter(at -> Math.abs(cells[at]) > Math.abs(largest[at]))
                 .toArray();
         boolean addsUp = IntStream.of(larger)
-                .anyMatch(at ->
-                        terms[at] > 2 && Math.abs(cells[at] - sums[at]) <= LABELLED_TOLERANCE * Math.abs(sums[at]));
+                .anyMatch(
+                        at -> terms[at] > 2 && Math.abs(cells[at] - sums[at]) <= ROUNDED_FOR_SHOW * Math.abs(sums[at]));
         // A firm called Total Wine has other text, and no amount above all the rest.
         boolean isBorrower = larger.length == 0
                 && !label.matches("(?i)(grand )?totals?:?")
@@ -140,6 +155,14 @@ final class Totals {
                 throw new ImportException(
                         "line %d looks like a line of totals: in column '%s' it has the sum of all the others. Delete it"
                                 .formatted(lineOfLargest[at], fields.get(at).name()));
+            }
+            for (Subtotals groups : subtotals[at]) {
+                OptionalLong line = groups.firstLine();
+                if (line.isPresent()) {
+                    throw new ImportException(
+                            "line %d looks like the first of several subtotals: in column '%s' each has the sum of the lines beside it. Delete them or, if they are borrowers, give every row a 'key'"
+                                    .formatted(line.getAsLong(), fields.get(at).name()));
+                }
             }
         }
     }
