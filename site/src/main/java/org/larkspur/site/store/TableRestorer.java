@@ -44,11 +44,13 @@ final class TableRestorer {
     /** Rule 7 and the count of dropped rows believe the fingerprints of the tables that the next version replaces. */
     void requireFingerprints(List<Part> served, Publication next) throws IOException {
         for (Part part : served) {
-            if (next.parts().stream().noneMatch(kept -> kept.table().equals(part.table()))
-                    && TableCopy.at(directory.pathOf(part.table()), part.table())
-                            .filter(table -> table.gives(archive.fingerprints(part.table()), 0, table.blocks()))
-                            .isEmpty()) {
-                mendFingerprints(part);
+            if (next.parts().stream().noneMatch(kept -> kept.table().equals(part.table()))) {
+                if (TableCopy.at(directory.pathOf(part.table()), part.table())
+                        .filter(table -> table.gives(archive.fingerprints(part.table()), 0, table.blocks()))
+                        .isEmpty()) {
+                    mendFingerprints(part);
+                }
+                archive.sealOf(part.table()).write();
             }
         }
     }

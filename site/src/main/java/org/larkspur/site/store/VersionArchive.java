@@ -227,6 +227,10 @@ public final class VersionArchive {
         return files.resolve(table.hex() + ".rows");
     }
 
+    FingerprintSeal sealOf(TableId table) {
+        return new FingerprintSeal(fingerprints(table));
+    }
+
     void keepOnly(List<Publication.Part> parts) throws IOException {
         Set<Path> wanted = new HashSet<>();
         for (Publication.Part part : parts) {
@@ -234,7 +238,9 @@ public final class VersionArchive {
             wanted.add(schema(part.schema()));
             wanted.add(fingerprints(part.table()));
         }
-        history().forEach(part -> wanted.add(fingerprints(part.table())));
+        List<Publication.Part> retired = new ArrayList<>(history());
+        publications().reversed().stream().findFirst().ifPresent(current -> retired.removeAll(current.parts()));
+        retired.forEach(part -> wanted.addAll(sealOf(part.table()).files()));
         OrphanedFiles.delete(files, wanted);
     }
 }

@@ -35,7 +35,9 @@ final class VersionRule {
             Optional<TableId> served = last.part(before.dataset()).map(Publication.Part::table);
             TableId after =
                     next.part(before.dataset()).map(Publication.Part::table).orElse(before.table());
-            if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
+            if (!served.equals(Optional.of(after))
+                    && !after.equals(before.table())
+                    && archive.sealOf(before.table()).vouchesFor(before.dataset())) {
                 try {
                     boolean keyed = directory.find(after).orElseThrow().footer().hasKeys();
                     compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");

@@ -53,6 +53,29 @@ class DamagedArchiveTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoThoseOfAVersionThatIsNoLongerServed(boolean lost) throws Exception {
+        Path retired = fingerprintsOfLoans();
+        Path next = disks.csv("next", "loans", 1).resolve("loans.csv");
+        Files.writeString(next, Files.readString(next).replace("\n7,1.0", "\n7,5.0"));
+        try (SiteStore store = open()) {
+            DataVersion between = store.publish(disks.csv("between", "loans", 2));
+            store.upkeep(1);
+            if (lost) {
+                Files.delete(retired);
+            } else {
+                flip(retired, 0);
+            }
+            assertThatThrownBy(() -> store.publish(next.getParent()))
+                    .hasMessageContaining("make an empty file " + retired + ".lost");
+
+            Files.createFile(Path.of(retired + ".lost"));
+            assertThat(store.publish(disks.csv("third", "loans", 3))).isNotEqualTo(between);
+            assertThat(store.publish(disks.csv("between", "loans", 2))).isEqualTo(between);
+        }
+    }
+
     /** In a key, and in a row's hash. */
     @ParameterizedTest
     @ValueSource(ints = {7, -1})
