@@ -105,3 +105,24 @@ def test_a_cluster_does_not_start_on_a_bad_file(tmp_path):
         larkspur("cluster", "down", "--dir", tmp_path / "run", check=False)
     assert attempt.returncode != 0
     assert "second.csv" in attempt.stderr and "c2" in attempt.stderr, attempt.stderr
+
+
+def test_amounts_in_two_currencies_are_not_added_under_an_agreed_schema(tmp_path):
+    def write_loans(folder, first_key, cell):
+        folder.mkdir(parents=True)
+        rows = "".join(f"{first_key + row},{cell.format(100 + row)}\n" for row in range(200))
+        (folder / "loans.csv").write_text("key,amount\n" + rows, encoding="utf-8")
+        (folder / "loans.schema.json").write_text('{"columns": [{"name": "amount", "kind": "number"}]}')
+
+    total = 'write(sum(read("loans")), "total")'
+    write_loans(tmp_path / "data" / "north", 0, "€{}")
+    write_loans(tmp_path / "data" / "south", 1000, "${}")
+    write_loans(tmp_path / "corrected", 1000, "{} EUR")
+    pooled = tmp_path / "total.dml"
+    pooled.write_text(total)
+    assert "is in USD at" in larkspur("run", "--pooled", tmp_path / "data", pooled, check=False).stderr
+
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as cluster:
+        assert "'amount' is in USD at south, but in EUR at north" in cluster.run(total, {}).error["message"]
+        cluster.command("publish", "south", tmp_path / "corrected")
+        assert cluster.run(total, {}).outputs["total"].item() == 2 * sum(range(100, 300))

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -91,7 +92,15 @@ public final class Catalog {
                     "there is no dataset named '" + dataset + "'",
                     "The datasets are " + maps.keySet() + ".");
         }
+        Currencies currencies = new Currencies();
         for (Holding holding : map.holdings()) {
+            Optional<String> conflict = currencies.conflictWith(holding.site().name(), holding.currencies());
+            if (conflict.isPresent()) {
+                throw new LarkspurException(
+                        ErrorCode.SCRIPT_ERROR,
+                        "in '" + dataset + "', " + conflict.get(),
+                        Currencies.remedy(dataset.name()));
+            }
             if (!holding.schema().equals(map.schema())) {
                 throw new LarkspurException(
                         ErrorCode.SCRIPT_ERROR,

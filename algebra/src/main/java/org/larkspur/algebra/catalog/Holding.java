@@ -3,6 +3,7 @@ package org.larkspur.algebra.catalog;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
@@ -12,12 +13,24 @@ import org.larkspur.algebra.id.SiteId;
  * @param meanKey puts the sites in order, since no single key may leave; it is coarsely rounded, and NaN if the rows have
  *     no keys
  * @param meanKeyRest what a double cannot hold of that, which for keys of 16 digits or more may be all that two sites differ in
+ * @param currencies by column, for those whose currency the site knows
  */
 public record Holding(
-        SiteId site, DatasetName dataset, Schema schema, long rows, double meanKey, long meanKeyRest, KeyDigest keys) {
+        SiteId site,
+        DatasetName dataset,
+        Schema schema,
+        long rows,
+        double meanKey,
+        long meanKeyRest,
+        KeyDigest keys,
+        Map<String, String> currencies) {
+    public Holding {
+        currencies = Map.copyOf(currencies);
+    }
+
     /** For a mean key that is a double. */
     public Holding(SiteId site, DatasetName dataset, Schema schema, long rows, double meanKey, KeyDigest keys) {
-        this(site, dataset, schema, rows, meanKey, 0, keys);
+        this(site, dataset, schema, rows, meanKey, 0, keys, Map.of());
     }
 
     /** For columns that are all numbers. */

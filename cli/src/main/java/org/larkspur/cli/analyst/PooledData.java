@@ -23,6 +23,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -75,12 +76,14 @@ final class PooledData {
         List<Holding> holdings = new ArrayList<>();
         Map<SiteId, List<Row>> rowsAt = new HashMap<>();
         int height = 0;
+        Currencies currencies = new Currencies();
         try {
             Map<DataFile, SchemaFile> schemas = DataFile.schemas(files, owner);
             for (DataFile file : files) {
                 List<Row> rows = new ArrayList<>();
                 Holding holding = collect(file, schemas.get(file), rows, height);
                 holdings.add(holding);
+                SourceFiles.requireSame(currencies, file.path(), holding.currencies());
                 if (!holding.schema().equals(holdings.getFirst().schema())) {
                     throw new CommandFailure(file.path() + ": it does not have the columns of "
                             + files.getFirst().path());
@@ -140,7 +143,8 @@ final class PooledData {
                     rows.size(),
                     source.hasKeys() ? (double) meanKey : Double.NaN,
                     Holding.restOf(meanKey),
-                    KeyDigest.EMPTY);
+                    KeyDigest.EMPTY,
+                    source.currencies());
         } catch (ImportException refused) {
             throw new CommandFailure(refused.in(file.path()).getMessage());
         }

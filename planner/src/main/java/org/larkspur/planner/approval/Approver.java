@@ -149,7 +149,8 @@ public final class Approver {
                         3 * old.rows(),
                         old.meanKey(),
                         old.meanKeyRest(),
-                        old.keys()))
+                        old.keys(),
+                        old.currencies()))
                 .toList());
     }
 }

@@ -68,7 +68,8 @@ public record Announcement(
                     holding.getRows(),
                     holding.getMeanKey(),
                     holding.getMeanKeyRest(),
-                    new KeyDigest(holding.getKeysHigh(), holding.getKeysLow())));
+                    new KeyDigest(holding.getKeysHigh(), holding.getKeysLow()),
+                    holding.getCurrenciesMap()));
         }
         List<Withheld> withheld = announcement.getWithheldList().stream()
                 .map(part -> new Withheld(site, new DatasetName(part.getDataset()), Refusal.valueOf(part.getReason())))
@@ -187,6 +188,7 @@ public record Announcement(
                 .setDataset(holding.dataset().name())
                 .addAllColumns(holding.schema().names())
                 .putAllTypes(typesOf(holding.schema()))
+                .putAllCurrencies(new TreeMap<>(holding.currencies()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
                 .setMeanKeyRest(holding.meanKeyRest())

@@ -2,6 +2,7 @@ package org.larkspur.site.source;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.algebra.catalog.Schema;
 
 /** A dataset's rows, in any order. They may be asked for more than once. */
@@ -21,6 +22,11 @@ public interface RowSource {
     /** If not, rows are numbered from {@link #FIRST_ROW_NUMBER} in place of keys. */
     default boolean hasKeys() {
         return true;
+    }
+
+    /** By column, for those whose cells or format name one. */
+    default Map<String, String> currencies() throws IOException {
+        return Map.of();
     }
 
     void sendTo(Sink sink) throws IOException;

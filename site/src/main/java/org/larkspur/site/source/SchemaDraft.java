@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Currencies;
 
 /**
  * Drafts a schema from files. It names a level only if enough rows of one file have it, so that the site could release
@@ -31,8 +32,6 @@ public final class SchemaDraft {
 
     /** More rare values than this make a column free text, in which a new value is no mistake. */
     private static final int MAX_RARE_VALUES = 100;
-
-    private static final Map<String, String> CURRENCY_CODES = Map.of("€", "EUR", "£", "GBP", "$", "USD");
 
     private final int threshold;
     private final Map<Path, FormatReader> readers = new LinkedHashMap<>();
@@ -110,7 +109,7 @@ public final class SchemaDraft {
         Map<Path, SchemaFile> drafts = new LinkedHashMap<>();
         files.forEach(file ->
                 drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds))));
-        requireOneCurrency(drafts, given);
+        requireOneCurrency(drafts);
         return drafts;
     }
 
@@ -144,29 +143,13 @@ public final class SchemaDraft {
         return survey.format();
     }
 
-    /** Among the currencies that no owner has vouched for. */
-    private static void requireOneCurrency(Map<Path, SchemaFile> drafts, Function<Path, Format> given)
-            throws ImportException {
-        Map<String, String> first = new HashMap<>();
+    private static void requireOneCurrency(Map<Path, SchemaFile> drafts) throws ImportException {
+        Currencies currencies = new Currencies();
         for (Map.Entry<Path, SchemaFile> draft : drafts.entrySet()) {
-            for (Map.Entry<String, String> unit :
-                    draft.getValue().format().units().entrySet()) {
-                String code = CURRENCY_CODES.getOrDefault(unit.getValue(), unit.getValue());
-                if (!given.apply(draft.getKey()).units().containsKey(unit.getKey())
-                        && !first.computeIfAbsent(unit.getKey(), _ -> code).equals(code)) {
-                    throw new ImportException(
-                                    "column '%s' is in %s, but in %s at another site. Convert it or, if they are the same, %s"
-                                            .formatted(
-                                                    unit.getKey(),
-                                                    unit.getValue(),
-                                                    first.get(unit.getKey()),
-                                                    Format.advice(
-                                                            "units",
-                                                            "{\"%s\": \"%s\"}"
-                                                                    .formatted(unit.getKey(), unit.getValue()))))
-                            .in(draft.getKey());
-                }
-            }
+            SourceFiles.requireSame(
+                    currencies,
+                    draft.getKey(),
+                    CurrencyNames.among(draft.getValue().format().units()));
         }
     }
 

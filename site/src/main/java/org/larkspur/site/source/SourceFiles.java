@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 
@@ -131,6 +133,14 @@ public final class SourceFiles {
         return new Decoded(reader, agreed, agreed.fit(reader.columns(), reader.partitions()));
     }
 
+    /** @throws ImportException if a source names another currency for a column than one before it */
+    public static void requireSame(Currencies earlier, Path source, Map<String, String> named) throws ImportException {
+        Optional<String> conflict = earlier.conflictWith(source.toString(), named);
+        if (conflict.isPresent()) {
+            throw new ImportException(conflict.get() + ". " + Currencies.remedy(nameOf(source)));
+        }
+    }
+
     private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
         @Override
         public List<String> columns() {
@@ -140,6 +150,11 @@ public final class SourceFiles {
         @Override
         public boolean hasKeys() {
             return reader.hasKeys();
+        }
+
+        @Override
+        public Map<String, String> currencies() throws IOException {
+            return CurrencyNames.among(FormatSurvey.of(reader, schema.columns()).units());
         }
 
         @Override

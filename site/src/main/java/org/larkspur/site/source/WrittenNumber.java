@@ -1,12 +1,9 @@
 package org.larkspur.site.source;
 
 import java.math.BigDecimal;
-import java.util.Currency;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * A number as a spreadsheet or a report shows it: 1,012.50, 1 012,50 €, ($68), 23.06- or 12.5%.
@@ -25,12 +22,6 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
 
     private static final Pattern WITH_POINT = grouped('.', ',');
     private static final Pattern WITH_COMMA = grouped(',', '.');
-
-    private static final Pattern CURRENCY_SIGN =
-            Pattern.compile("\\p{Lu}{0,3}\\p{Sc}|(kr|Kr|zł|Kč|Ft|Fr|Rs|lei)\\.?|[円元]");
-    private static final Set<String> CURRENCY_CODES = Currency.getAvailableCurrencies().stream()
-            .map(Currency::getCurrencyCode)
-            .collect(Collectors.toSet());
 
     /** Thousands may be grouped as in India, too: 1,23,456. */
     private static Pattern grouped(char decimal, char between) {
@@ -57,7 +48,7 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
         boolean apart = form.group("gap") != null || form.group("space") != null;
         boolean unitFits = number.unit.isEmpty()
                 || after.equals("%")
-                || CURRENCY_SIGN.matcher(number.unit).matches()
+                || CurrencyNames.isSign(number.unit)
                 || (number.hasCurrency() ? apart || !whole : before.isEmpty() ? apart || !whole : apart && !whole);
         return unitFits
                         && (before.isEmpty() || after.isEmpty())
@@ -72,7 +63,7 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
     }
 
     boolean hasCurrency() {
-        return CURRENCY_CODES.contains(unit) || CURRENCY_SIGN.matcher(unit).matches();
+        return CurrencyNames.isCurrency(unit);
     }
 
     /** As in 36 months, which may as well be the name of a group. */
@@ -99,7 +90,8 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
                         "To say whether 12% is 0.12 or 12, " + Format.advice("percent", "\"fraction\" or \"points\""));
             }
             return (format.percent() == Format.Percent.FRACTION ? value.movePointLeft(2) : value).doubleValue();
-        } else if (!unit.isEmpty() && !unit.equals(format.units().get(column))) {
+        } else if (!unit.isEmpty()
+                && !CurrencyNames.mayMean(unit, format.units().getOrDefault(column, ""))) {
             throw format.units().containsKey(column)
                     ? new BadCell("has a second currency or unit", "Convert its numbers to one")
                     : new BadCell(

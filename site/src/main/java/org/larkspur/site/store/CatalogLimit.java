@@ -26,7 +26,9 @@ record CatalogLimit(SiteId site, TableDirectory directory) {
         Map<DatasetName, Integer> sizes = new HashMap<>();
         for (Publication.Part part : publication.parts()) {
             TableFile file = directory.find(part.table()).orElseThrow();
-            sizes.put(part.dataset(), Announcement.bytesOf(new MappedTable(site, part.dataset(), file).holding()));
+            sizes.put(
+                    part.dataset(),
+                    Announcement.bytesOf(new MappedTable(site, part.dataset(), file, part.currencies()).holding()));
         }
         return sizes;
     }

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
@@ -22,13 +24,16 @@ public final class ImportProcess {
     private static final String WRITTEN = "written ";
     private static final String REFUSED = "refused ";
     private static final String FAILED = "failed ";
+    private static final ObjectMapper JSON = new ObjectMapper();
 
     private ImportProcess() {}
 
     record Task(Path source, Path schema, TableDraft draft) {}
 
+    record Written(TableId table, Map<String, String> currencies) {}
+
     /** @return each task's table, in order */
-    static List<TableId> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
+    static List<Written> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms64m",
@@ -55,7 +60,7 @@ public final class ImportProcess {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try (BufferedReader reports = child.inputReader(StandardCharsets.UTF_8)) {
-            List<TableId> tables = new ArrayList<>();
+            List<Written> tables = new ArrayList<>();
             for (Task task : tasks) {
                 tables.add(awaitReport(reports, task));
             }
@@ -65,10 +70,10 @@ public final class ImportProcess {
         }
     }
 
-    private static TableId awaitReport(BufferedReader reports, Task task) throws IOException {
+    private static Written awaitReport(BufferedReader reports, Task task) throws IOException {
         for (String line = reports.readLine(); line != null; line = reports.readLine()) {
             if (line.startsWith(WRITTEN)) {
-                return new TableId(line.substring(WRITTEN.length()));
+                return JSON.readValue(line.substring(WRITTEN.length()), Written.class);
             } else if (line.startsWith(REFUSED)) {
                 throw new ImportException(line.substring(REFUSED.length())).in(task.source());
             } else if (line.startsWith(FAILED)) {
@@ -88,7 +93,7 @@ public final class ImportProcess {
                 RowSource source = SourceFiles.open(
                         Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
-                reports.println(WRITTEN + table.hex());
+                reports.println(WRITTEN + JSON.writeValueAsString(new Written(table, source.currencies())));
             }
         } catch (ImportException e) {
             reports.println(REFUSED + e.getMessage().replaceAll("\\R", " "));

@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -12,11 +13,22 @@ final class MappedTable implements StoredTable {
     private final TableFile file;
 
     MappedTable(SiteId site, DatasetName dataset, TableFile file) {
+        this(site, dataset, file, Map.of());
+    }
+
+    MappedTable(SiteId site, DatasetName dataset, TableFile file, Map<String, String> currencies) {
         Footer footer = file.footer();
 
         this.file = file;
         this.holding = new Holding(
-                site, dataset, footer.schema(), footer.rows(), footer.meanKey(), footer.meanKeyRest(), footer.keys());
+                site,
+                dataset,
+                footer.schema(),
+                footer.rows(),
+                footer.meanKey(),
+                footer.meanKeyRest(),
+                footer.keys(),
+                currencies);
     }
 
     @Override

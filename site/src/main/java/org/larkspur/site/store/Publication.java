@@ -1,19 +1,53 @@
 package org.larkspur.site.store;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 
 /** One version: the table of each dataset. */
 public record Publication(DataVersion version, List<Part> parts) {
-    /** @param schema the archive's name for the schema by which it was imported; empty for rows from a program */
-    public record Part(DatasetName dataset, TableId table, String schema) {
+    /**
+     * @param schema the archive's name for the schema by which it was imported; empty for rows from a program
+     * @param currencies by column, for those whose currency is known
+     */
+    public record Part(
+            DatasetName dataset,
+            TableId table,
+            String schema,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> currencies) {
+        public Part {
+            currencies = Collections.unmodifiableMap(new TreeMap<>(currencies));
+        }
+
+        public Part(DatasetName dataset, TableId table, String schema) {
+            this(dataset, table, schema, Map.of());
+        }
+
+        /** Only the currencies may be left out. */
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Part read(JsonNode json) {
+            return new Part(
+                    new DatasetName(json.requiredAt("/dataset/name").asText()),
+                    new TableId(json.requiredAt("/table/hex").asText()),
+                    json.required("schema").asText(),
+                    json.path("currencies").properties().stream()
+                            .collect(Collectors.toMap(
+                                    Map.Entry::getKey,
+                                    column -> column.getValue().asText())));
+        }
+
         /** A program can give its rows again, and they may be too many to hold twice. */
         boolean needsCopy() {
             return !schema.isEmpty();
@@ -25,7 +59,8 @@ public record Publication(DataVersion version, List<Part> parts) {
         List<Part> sorted =
                 parts.stream().sorted(Comparator.comparing(Part::dataset)).toList();
         String content = sorted.stream()
-                .map(part -> part.dataset() + "=" + part.table().hex())
+                .map(part -> part.dataset() + "=" + part.table().hex()
+                        + (part.currencies().isEmpty() ? "" : part.currencies()))
                 .collect(Collectors.joining(" ", "version ", ""));
         return new Publication(new DataVersion(HexFormat.of().formatHex(siteSecret.derive(content), 0, 12)), sorted);
     }

@@ -364,7 +364,7 @@ public final class SiteStore implements AutoCloseable {
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = directory.find(part.table()).orElseThrow();
-            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file));
+            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file, part.currencies()));
             if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
                 keyHashes.put(
                         file.footer().keys(),

@@ -74,7 +74,7 @@ final class TableImporter {
         if (file.isPresent()) {
             SchemaFile recorded = SchemaFile.read(archive.schema(part.schema()), SchemaFile.NONE);
             Origin origin = originOf(part.dataset(), file.get(), recorded);
-            if (draft(List.of(origin)).contains(part.table())) {
+            if (draft(List.of(origin)).getFirst().table().equals(part.table())) {
                 install(draftOf(part.dataset()), part);
             }
         }
@@ -104,16 +104,22 @@ final class TableImporter {
     }
 
     private List<Part> read(List<Origin> origins) throws IOException {
-        List<TableId> tables = draft(origins);
+        List<ImportProcess.Written> tables = draft(origins);
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
-            parts.add(install(draftOf(origin.dataset()), new Part(origin.dataset(), tables.get(i), origin.schema())));
+            parts.add(install(
+                    draftOf(origin.dataset()),
+                    new Part(
+                            origin.dataset(),
+                            tables.get(i).table(),
+                            origin.schema(),
+                            tables.get(i).currencies())));
         }
         return parts;
     }
 
-    private List<TableId> draft(List<Origin> origins) throws IOException {
+    private List<ImportProcess.Written> draft(List<Origin> origins) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(

@@ -129,7 +129,21 @@ class CellsTest {
         assertThat(SchemaDraft.of(List.of(euros, write(folder.resolve("b.csv"), "x\n€7\n")), 50))
                 .hasSize(2);
         assertThatThrownBy(() -> SchemaDraft.of(List.of(euros, write(folder.resolve("b.csv"), "x\n$7\n")), 50))
-                .hasMessageContaining("b.csv: column 'x' is in $, but in EUR at another site");
+                .hasMessageContainingAll("column 'x' is in USD at ", "b.csv, but in EUR at ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"$7, CAD", "7 kr., SEK", "¥7, JPY", "€7, EUR"})
+    void aFormatSaysWhichCurrencyASignStandsFor(String cell, String code) throws IOException {
+        Path file = write(folder.resolve("loans.csv"), "key,x\n1," + cell + "\n");
+        write(folder.resolve("loans.format.json"), "{\"units\": {\"x\": \"" + code + "\"}}");
+        assertThat(Export.in(folder).column(0)).containsExactly(7.0);
+        assertThat(SourceFiles.open(file, SchemaFile.in(folder, "loans", SchemaFile.NONE))
+                        .currencies())
+                .containsEntry("x", code);
+
+        write(file, "key,x\n1,£7\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("a second currency");
     }
 
     @Test

@@ -1,0 +1,63 @@
+package org.larkspur.site.source;
+
+import java.text.Normalizer;
+import java.util.Currency;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The ways to write a currency beside an amount: its ISO code, or a sign that several currencies may share. */
+final class CurrencyNames {
+    private static final Pattern SIGN = Pattern.compile("\\p{Lu}{0,3}\\p{Sc}|(kr|Kr|zł|Kč|Ft|Fr|Rs|lei)\\.?|[円元]");
+    private static final Set<String> CODES = Currency.getAvailableCurrencies().stream()
+            .map(Currency::getCurrencyCode)
+            .collect(Collectors.toSet());
+    private static final Map<String, String> USUAL_CODES = Map.of("€", "EUR", "£", "GBP", "$", "USD", "US$", "USD");
+    private static final Map<String, Set<String>> SIGNS_BY_CODE = new ConcurrentHashMap<>();
+
+    private CurrencyNames() {}
+
+    static boolean isSign(String unit) {
+        return SIGN.matcher(unit).matches();
+    }
+
+    static boolean isCurrency(String unit) {
+        return CODES.contains(unit) || isSign(unit);
+    }
+
+    /** Those of some columns' units that are currencies, as they are compared between sites. */
+    static Map<String, String> among(Map<String, String> units) {
+        return units.entrySet().stream()
+                .filter(unit -> isCurrency(unit.getValue()))
+                .collect(Collectors.toMap(Map.Entry::getKey, unit -> codeOf(unit.getValue())));
+    }
+
+    /** Whether a cell's unit is a way to write its column's, as $ is for CAD. */
+    static boolean mayMean(String written, String unit) {
+        return codeOf(written).equals(codeOf(unit))
+                || (CODES.contains(unit)
+                        && SIGNS_BY_CODE
+                                .computeIfAbsent(unit, CurrencyNames::signsOf)
+                                .contains(plain(written)));
+    }
+
+    private static String codeOf(String unit) {
+        return USUAL_CODES.getOrDefault(unit, unit);
+    }
+
+    private static String plain(String sign) {
+        return Normalizer.normalize(sign, Normalizer.Form.NFKC).replace(".", "").toLowerCase(Locale.ROOT);
+    }
+
+    /** At home, and in English. A currency's code begins with its country's. */
+    private static Set<String> signsOf(String code) {
+        return Locale.availableLocales()
+                .filter(locale -> locale.getCountry().equals(code.substring(0, 2)) || locale.equals(Locale.ENGLISH))
+                .map(Currency.getInstance(code)::getSymbol)
+                .map(CurrencyNames::plain)
+                .collect(Collectors.toSet());
+    }
+}
