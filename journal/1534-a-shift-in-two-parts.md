@@ -19,6 +19,7 @@ The error of a sum of centred flags, 10% and 70% of which are ones:
 The gate sees each batch only after the rest is off. A column that the script does not shift is not split, since rule 3 counts its batches that are not zero.
 
 **Wrong guess.** That only wide sums had this error. The last two columns are as they were: at most 2e-16 of the terms' magnitudes, as in any plain sum.
+On such 200,000 rows NumPy's `X.T @ ones` is off by 1e-11 and 6e-12, and `X.sum(0)` by 1e-10 and 2e-10.
 A script that magnifies one of those a few hundred times, after it has cancelled, can still be over 1e-9 from exact arithmetic.
 
 **Test.** `FoldedRoundingTest.theRoundingsOfCentredFlagsDoNotAddUpInAWideSum`.

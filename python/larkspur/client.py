@@ -12,6 +12,7 @@ import numpy as np
 
 from . import errors, evidence, stability, summaries, validation
 from ._coordinators import Coordinators
+from ._lenders import SomeSites
 from .catalog import Dataset
 from .job import Job, Progress, Result
 from .plan import Plan
@@ -68,8 +69,16 @@ class Client:
     psi = stability.psi
     validate = validation.validate
 
-    def __init__(self, coordinators: Coordinators) -> None:
+    def __init__(self, coordinators: "Coordinators | SomeSites") -> None:
         self._coordinators = coordinators
+
+    def only(self, *sites: str) -> "Client":
+        """A client whose every call covers just these sites' rows, and needs no other site."""
+        return Client(SomeSites(self._coordinators, sites, keep=True))
+
+    def without(self, *sites: str) -> "Client":
+        """A client whose every call leaves out these sites' rows, and does not need them."""
+        return Client(SomeSites(self._coordinators, sites, keep=False))
 
     def run(
         self,

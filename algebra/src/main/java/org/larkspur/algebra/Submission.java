@@ -1,13 +1,41 @@
 package org.larkspur.algebra;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.SiteId;
 
-/** What an analyst asked for. An argument is a Long, a Double, a Boolean or a String. */
-public record Submission(AnalystId analyst, String script, SortedMap<String, Object> args) {
+/**
+ * What an analyst asked for. An argument is a Long, a Double, a Boolean or a String.
+ *
+ * @param sites those to whose rows the job is confined. If none is named, it has all the sites' rows
+ */
+public record Submission(AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites) {
     public Submission {
         args = Collections.unmodifiableSortedMap(new TreeMap<>(args));
+        sites = Collections.unmodifiableSortedSet(sites == null ? new TreeSet<>() : new TreeSet<>(sites));
+    }
+
+    public Submission(AnalystId analyst, String script, SortedMap<String, Object> args) {
+        this(analyst, script, args, new TreeSet<>());
+    }
+
+    public boolean includes(SiteId site) {
+        return sites.isEmpty() || sites.contains(site);
+    }
+
+    /** Ends the hint of a failure that one site has caused. */
+    public static String howToLeaveOut(String site) {
+        return "To run without %1$s's rows, name the other sites in \"sites\" (--sites), or use without(\"%1$s\") in Python."
+                .formatted(site);
+    }
+
+    public static LarkspurException noSuchSite(String site, List<?> known) {
+        return new LarkspurException(
+                ErrorCode.SCRIPT_ERROR, "there is no site named '" + site + "'", "The sites are " + known + ".");
     }
 }

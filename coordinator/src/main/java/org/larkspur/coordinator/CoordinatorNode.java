@@ -155,7 +155,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.api(credentials),
                 ledger,
                 jobs,
-                new Sites(hub::catalog, hub::health, hub::unheardFounders, hub::formerAnchors),
+                new Sites(named -> hub.among(named).catalog(), hub::health, hub::unheardFounders, hub::formerAnchors),
                 meters));
         measure(meters, ledger, jobs, hub);
         if (WarmUp.isWanted()) {

@@ -205,7 +205,7 @@ public final class Coordinators implements AutoCloseable {
                     ledger,
                     jobs,
                     new Sites(
-                            () -> new Catalog(List.of(LOANS)),
+                            _ -> new Catalog(List.of(LOANS)),
                             () -> List.of(lenderHealth),
                             () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of(),
                             Map::of),

@@ -127,7 +127,7 @@ public final class ScriptedEngine implements Engine {
     }
 
     @Override
-    public Availability availability(Set<DatasetName> datasets) {
+    public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
         return datasets.isEmpty() ? Availability.AVAILABLE : remote;
     }
 

@@ -19,6 +19,8 @@ import org.larkspur.algebra.id.SiteId;
 
 /** The datasets of some sites, each site at one data version. */
 public final class Catalog {
+    public static final String NO_SUCH_DATASET = "there is no dataset named";
+
     private final SortedMap<DatasetName, FederationMap> maps = new TreeMap<>();
 
     private final Map<SiteId, MaskedTerms> optIns;
@@ -89,7 +91,7 @@ public final class Catalog {
         if (map == null) {
             throw new LarkspurException(
                     ErrorCode.SCRIPT_ERROR,
-                    "there is no dataset named '" + dataset + "'",
+                    NO_SUCH_DATASET + " '" + dataset + "'",
                     "The datasets are " + maps.keySet() + ".");
         }
         Currencies currencies = new Currencies();

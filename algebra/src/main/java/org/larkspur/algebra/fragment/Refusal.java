@@ -90,6 +90,10 @@ public enum Refusal implements Answer {
             ErrorCode.LIMIT_EXCEEDED,
             "the names of the site's columns and levels are more than the coordinators keep",
             "Ask the site's owner to publish this dataset with fewer levels, or shorter names."),
+    FEW_LENDERS(
+            ErrorCode.POLICY_DENIED,
+            "the site's policy wants its rows pooled with those of more lenders",
+            "Name more lenders in the job's \"sites\", or ask the site's owner about \"least_lenders\"."),
     MALFORMED(ErrorCode.INTERNAL, "the site could not run the fragment", "Report this to the consortium's operator.");
 
     private final ErrorCode code;

@@ -23,6 +23,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
@@ -53,12 +54,26 @@ final class PooledData {
 
     private record Row(long key, double[] cells) {}
 
-    /** @param owner is shown each schema that is drafted */
-    PooledData(Path data, PrintWriter owner) throws IOException {
+    /**
+     * @param sites whose files to read, or null for all
+     * @param owner is shown each schema that is drafted
+     */
+    PooledData(Path data, List<String> sites, PrintWriter owner) throws IOException {
         this.owner = owner;
-        for (DataFile file : DataFile.inDataFolder(data)) {
+        List<DataFile> files = DataFile.inDataFolder(data);
+        for (DataFile file : sites == null ? files : ofSites(files, sites)) {
             datasets.computeIfAbsent(file.dataset(), _ -> new ArrayList<>()).add(file);
         }
+    }
+
+    private static List<DataFile> ofSites(List<DataFile> files, List<String> sites) {
+        List<String> all = files.stream().map(DataFile::site).distinct().toList();
+        for (String site : sites) {
+            if (!all.contains(site)) {
+                throw Submission.noSuchSite(site, all);
+            }
+        }
+        return files.stream().filter(file -> sites.contains(file.site())).toList();
     }
 
     Datasets.Whole read(DatasetName name) {

@@ -79,7 +79,7 @@ public final class RunCommand extends Subcommand {
     private void runPooled(SubmitRequest request) throws IOException {
         try {
             report.finished(Script.compile(request.script())
-                    .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled, err())::read)));
+                    .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled, request.sites(), err())::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);
             throw failure;

@@ -2,6 +2,7 @@ package org.larkspur.cli.analyst;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.larkspur.cli.client.SubmitRequest;
 import picocli.CommandLine.Mixin;
@@ -15,6 +16,13 @@ final class ScriptCall {
     @Option(names = "--tolerance", paramLabel = "ERROR", description = "The relative error to accept. Default: 1e-9.")
     private Double tolerance;
 
+    @Option(
+            names = "--sites",
+            split = ",",
+            paramLabel = "SITE",
+            description = "Use only these sites' rows. Default: all.")
+    private List<String> sites;
+
     // Gains a way to compare plans. Off because the planner's own choice was within 1.25 times the best forced one in
     // 18 of 20 unseen cases, and 1.56 times at worst, while a wrong one can take over three times as long. Turn it on
     // to measure a plan, or where the planner is seen to choose badly. See journal/0161 and journal/0221.
@@ -25,6 +33,6 @@ final class ScriptCall {
     private Map<String, String> force = new LinkedHashMap<>();
 
     SubmitRequest request() throws IOException {
-        return new SubmitRequest(script.text(), script.args(), tolerance, force);
+        return new SubmitRequest(script.text(), script.args(), tolerance, force).at(sites);
     }
 }

@@ -1,13 +1,23 @@
 package org.larkspur.cli.client;
 
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** The body of a submission. A null tolerance asks for the default, and a null {@code force} leaves the plan free. */
+/** The body of a submission. A null tolerance asks for the default, a null {@code force} leaves the plan free, and null {@code sites} mean all. */
 public record SubmitRequest(
-        String script, Map<String, Object> args, String requestId, Double tolerance, Map<String, String> force) {
+        String script,
+        Map<String, Object> args,
+        String requestId,
+        Double tolerance,
+        Map<String, String> force,
+        List<String> sites) {
 
     public SubmitRequest(String script, Map<String, Object> args, Double tolerance, Map<String, String> force) {
-        this(script, args, UUID.randomUUID().toString(), tolerance, force.isEmpty() ? null : force);
+        this(script, args, UUID.randomUUID().toString(), tolerance, force.isEmpty() ? null : force, null);
+    }
+
+    public SubmitRequest at(List<String> named) {
+        return new SubmitRequest(script, args, requestId, tolerance, force, named);
     }
 }

@@ -93,6 +93,8 @@ class OutageTest {
 
         world.advance(120);
         assertThat(world.hub().availability(Set.of(LOANS))).isEqualTo(Availability.UNREACHABLE);
+        assertThat(world.hub().among(Set.of(world.lender2.id)).availability(Set.of(LOANS)))
+                .isEqualTo(Availability.AVAILABLE);
 
         world.heal(LENDER);
         world.advance(5);

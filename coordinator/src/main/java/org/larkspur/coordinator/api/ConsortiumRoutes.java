@@ -6,12 +6,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.Jobs;
@@ -66,15 +69,16 @@ final class ConsortiumRoutes {
 
     void datasets(Context http) {
         jobs.confirmLead();
-        sites.requireCatalog();
-        ApiJson.reply(http, Map.of("datasets", describeDatasets()));
+        Set<SiteId> named = http.queryParams("site").stream().map(Sites::named).collect(Collectors.toSet());
+        sites.requireCatalog(named);
+        ApiJson.reply(http, Map.of("datasets", describeDatasets(named)));
     }
 
     /** A client takes positions and codes from this, so the columns must be those of the versions that it names. */
-    private List<Dataset> describeDatasets() {
+    private List<Dataset> describeDatasets(Set<SiteId> named) {
         while (true) {
             Map<String, String> versions = versions();
-            List<FederationMap> maps = List.copyOf(sites.catalog().get().datasets());
+            List<FederationMap> maps = List.copyOf(sites.catalog().apply(named).datasets());
             if (versions.equals(versions())) {
                 return maps.stream().map(map -> describe(map, maps, versions)).toList();
             }

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.jobs.JobRequest;
 
@@ -25,7 +28,7 @@ record JobBody(JobRequest request, String requestId) {
     static final int MAX_TEXT_CHARACTERS = 8192;
     static final int MAX_NAME_CHARACTERS = 256;
 
-    private static final List<String> FIELDS = List.of("script", "args", "request_id", "tolerance", "force");
+    private static final List<String> FIELDS = List.of("script", "args", "sites", "request_id", "tolerance", "force");
 
     static JobBody read(AnalystId analyst, Context http) {
         JsonNode body = parse(http);
@@ -38,7 +41,8 @@ record JobBody(JobRequest request, String requestId) {
         SortedMap<String, Object> args = entries(body, "args", JobBody::argument);
         Map<String, String> force = entries(body, "force", (name, value) -> text(value, name, MAX_NAME_CHARACTERS));
         return new JobBody(
-                new JobRequest(new Submission(analyst, script, args), new RunOptions(tolerance(body), force)),
+                new JobRequest(
+                        new Submission(analyst, script, args, sites(body)), new RunOptions(tolerance(body), force)),
                 requestId(body));
     }
 
@@ -91,6 +95,16 @@ record JobBody(JobRequest request, String requestId) {
             return text(value, name, MAX_TEXT_CHARACTERS);
         }
         throw Rejection.malformed("the argument '" + name + "' must be a finite number, a boolean or a string");
+    }
+
+    private static SortedSet<SiteId> sites(JsonNode body) {
+        JsonNode list = body.path("sites");
+        if (body.hasNonNull("sites") && (!list.isArray() || list.isEmpty())) {
+            throw Rejection.malformed("'sites' must be a list of one or more sites' names");
+        }
+        SortedSet<SiteId> sites = new TreeSet<>();
+        list.forEach(name -> sites.add(Sites.named(text(name, "sites", MAX_NAME_CHARACTERS))));
+        return sites;
     }
 
     private static double tolerance(JsonNode body) {

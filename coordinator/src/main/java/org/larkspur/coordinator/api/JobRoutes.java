@@ -32,14 +32,14 @@ final class JobRoutes {
 
     void submit(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
-        checkCanPlan();
+        checkCanPlan(body);
         JobId id = jobs.submit(body.request(), body.requestId());
         ApiJson.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
     }
 
     void explain(AnalystId analyst, Context http) throws InterruptedException {
         JobBody body = JobBody.read(analyst, http);
-        checkCanPlan();
+        checkCanPlan(body);
         ApiJson.reply(http, jobs.explain(body.request()));
     }
 
@@ -123,9 +123,9 @@ final class JobRoutes {
     }
 
     /** In this order, since a follower may not have heard from a site that the leader knows. */
-    private void checkCanPlan() {
+    private void checkCanPlan(JobBody body) {
         jobs.checkLead();
-        sites.requireCatalog();
+        sites.requireCatalog(body.request().submission().sites());
     }
 
     private void reply(Context http, JobStatus status) throws IOException {

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.JobError;
 import org.larkspur.coordinator.jobs.JobRequest;
@@ -23,6 +24,7 @@ record JobView(
         JobError error,
         String script,
         Map<String, Object> args,
+        List<String> sites,
         double tolerance) {
 
     /** What can be said of a job without reading the disk. */
@@ -55,6 +57,8 @@ record JobView(
         AttemptReport report = status.report();
         Map<String, Double> estimatedError = new LinkedHashMap<>();
         report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
+        List<String> named =
+                request.submission().sites().stream().map(SiteId::name).toList();
         return new JobView(
                 Summary.of(status.job()),
                 status.waitingFor().orElse(null),
@@ -66,6 +70,7 @@ record JobView(
                 report.error(),
                 request.submission().script(),
                 request.submission().args(),
+                named.isEmpty() ? null : named,
                 request.options().tolerance());
     }
 }

@@ -11,6 +11,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
@@ -47,8 +48,9 @@ public final class Driver implements Engine {
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
         Script script = compile(submission);
-        Catalog catalog = consortium.catalog();
-        Planner planner = new Planner(script, submission.args(), catalog, consortium);
+        Consortium sites = consortium.among(submission.sites());
+        Catalog catalog = sites.catalog();
+        Planner planner = new Planner(script, submission.args(), catalog, sites);
         Explanation explanation = planner.explain(Forcing.parse(options.force()));
         LongLoops.check(script, submission.args(), catalog, explanation);
         rehearsed.keep(submission, planner);
@@ -60,9 +62,10 @@ public final class Driver implements Engine {
             throws InterruptedException {
         Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());
-        Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), consortium.catalog());
-        Federation federation = recovery.open(consortium, attempt, submission, datasets);
-        Conditions conditions = recovery.conditions(consortium);
+        Consortium sites = consortium.among(submission.sites());
+        Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), sites.catalog());
+        Federation federation = recovery.open(sites, attempt, submission, datasets);
+        Conditions conditions = recovery.conditions(sites);
         Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
         rehearsed.take(submission).ifPresent(planner::learnFrom);
         ReplyLog log = new ReplyLog(recovery.replies(new SiteReplies(federation, combine)), MOST_BYTES_LOGGED);
@@ -71,7 +74,9 @@ public final class Driver implements Engine {
 
     @Override
     public Set<DatasetName> datasets(Submission submission) {
-        return Script.compile(submission.script()).datasets(submission.args(), consortium.catalog());
+        return Script.compile(submission.script())
+                .datasets(
+                        submission.args(), consortium.among(submission.sites()).catalog());
     }
 
     @Override
@@ -80,8 +85,8 @@ public final class Driver implements Engine {
     }
 
     @Override
-    public Availability availability(Set<DatasetName> datasets) {
-        return consortium.availability(datasets);
+    public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
+        return consortium.among(named).availability(datasets);
     }
 
     /** A long script compiles to tens of megabytes, which each of its jobs holds to the end. */

@@ -4,6 +4,7 @@ import java.util.Set;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
@@ -28,5 +29,5 @@ public interface Engine {
     /** If not, all datasets are available. */
     boolean hasOutage();
 
-    Availability availability(Set<DatasetName> datasets);
+    Availability availability(Set<SiteId> named, Set<DatasetName> datasets);
 }

@@ -5,12 +5,21 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Conditions;
 
 /** All the sites, as the leading coordinator knows them. */
 public interface Consortium extends Conditions {
     /** The newest datasets that each site has announced, whether or not it can be reached just now. */
     Catalog catalog();
+
+    /** As a job that names these sites sees it. One that names none sees them all. */
+    default Consortium among(Set<SiteId> named) {
+        if (!named.isEmpty()) {
+            throw new UnsupportedOperationException("this consortium runs every job on all its sites");
+        }
+        return this;
+    }
 
     /** If not, all datasets are available. */
     default boolean hasOutage() {

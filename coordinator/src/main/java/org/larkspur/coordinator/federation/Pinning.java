@@ -21,6 +21,7 @@ import org.larkspur.protocol.codec.Announcement;
 final class Pinning {
     private final Hub hub;
     private final RoundTrips trips;
+    private final Submission submission;
     private final Set<DatasetName> datasets;
     private final Wire.Open request;
     private long stepsSeen;
@@ -28,6 +29,7 @@ final class Pinning {
     Pinning(Hub hub, RoundTrips trips, Submission submission, Set<DatasetName> datasets) {
         this.hub = hub;
         this.trips = trips;
+        this.submission = submission;
         this.datasets = datasets;
         Wire.Open.Builder open =
                 Wire.Open.newBuilder().setAnalyst(submission.analyst().name()).setScript(submission.script());
@@ -45,10 +47,10 @@ final class Pinning {
         if (datasets.isEmpty()) {
             return new TreeMap<>();
         }
-        hub.awaitAnnouncements();
+        hub.awaitAnnouncements(submission.sites());
         Set<SiteId> asked = holders();
         CompletableFuture<Void> othersHeard = CompletableFuture.allOf(hub.members().stream()
-                .filter(member -> !asked.contains(member.site()))
+                .filter(member -> submission.includes(member.site()) && !asked.contains(member.site()))
                 .map(member -> member.inquire(trips.term()))
                 .toArray(CompletableFuture[]::new));
         SortedMap<SiteId, Announcement> pinned = pin(asked, Map.of());
@@ -85,7 +87,7 @@ final class Pinning {
 
     private Set<SiteId> holders() {
         return hub.members().stream()
-                .filter(member -> member.holdsAnyOf(datasets))
+                .filter(member -> submission.includes(member.site()) && member.holdsAnyOf(datasets))
                 .map(Member::site)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
@@ -94,7 +96,8 @@ final class Pinning {
             throws InterruptedException {
         SortedMap<SiteId, Announcement> pinned = new TreeMap<>();
         if (!sites.isEmpty()) {
-            trips.make(sites, (site, stamp, _, _) -> message(site, stamp, resumed.get(site)))
+            Wire.Open open = requestTo(sites);
+            trips.make(sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
                     .outcomes()
                     .forEach((site, outcome) -> {
                         switch (outcome) {
@@ -117,10 +120,28 @@ final class Pinning {
         return pinned;
     }
 
+    /** Each site logs who is in the attempt, and may demand that enough others hold the same datasets. */
+    private Wire.Open requestTo(Set<SiteId> sites) {
+        Wire.Open.Builder open = request.toBuilder();
+        sites.forEach(site -> open.addSites(site.name()));
+        for (DatasetName dataset : datasets) {
+            Map<Boolean, Long> holders = hub.members().stream()
+                    .filter(member -> member.holdsAnyOf(Set.of(dataset)))
+                    .collect(Collectors.partitioningBy(member -> sites.contains(member.site()), Collectors.counting()));
+            open.putLenders(
+                    dataset.name(),
+                    Wire.Open.Lenders.newBuilder()
+                            .setIncluded(holders.get(true).intValue())
+                            .setLeftOut(holders.get(false).intValue())
+                            .build());
+        }
+        return open.build();
+    }
+
     /** @param resumed null unless the attempt has a version at the site already */
-    private ByteString message(SiteId site, Wire.Stamp stamp, DataVersion resumed) {
+    private ByteString message(Wire.Open open, SiteId site, Wire.Stamp stamp, DataVersion resumed) {
         return Wire.ToSite.newBuilder()
-                .setOpen(request.toBuilder()
+                .setOpen(open.toBuilder()
                         .setTerm(trips.termAt(site))
                         .setStamp(stamp)
                         .setResumedVersion(resumed == null ? "" : resumed.name()))

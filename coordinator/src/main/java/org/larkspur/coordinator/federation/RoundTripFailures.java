@@ -2,6 +2,7 @@ package org.larkspur.coordinator.federation;
 
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.SiteId;
 
 /** The ways in which a round trip ends without its answers. */
@@ -12,7 +13,14 @@ final class RoundTripFailures {
         return new LarkspurException(
                 ErrorCode.SITE_UNREACHABLE,
                 site + " has been unreachable for more than 120 seconds",
-                "Submit the job again when the site is back.");
+                "Submit the job again when the site is back. " + Submission.howToLeaveOut(site.name()));
+    }
+
+    static LarkspurException unheard(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.SITE_UNREACHABLE,
+                site + " has not yet said what it holds",
+                "Submit the job again when the site has connected. " + Submission.howToLeaveOut(site.name()));
     }
 
     static InterruptedException deposed() {

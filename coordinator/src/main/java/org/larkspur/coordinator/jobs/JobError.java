@@ -3,6 +3,8 @@ package org.larkspur.coordinator.jobs;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.RefusalDetail;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.fragment.Refusal;
 
 /** The {@code error} object of the API. */
 public record JobError(String code, String message, Integer line, String hint, RefusalDetail refusal) {
@@ -22,8 +24,17 @@ public record JobError(String code, String message, Integer line, String hint, R
                 e.code().name(),
                 shorten(e.getMessage()),
                 line,
-                shorten(e.hint()),
+                shorten(hintOf(e)),
                 e.refusal().orElse(null));
+    }
+
+    /** These refusals are about one site's rows or terms, and the others may have no objection. */
+    private static String hintOf(LarkspurException e) {
+        return e.refusal()
+                .filter(_ -> e.code() == ErrorCode.TOO_FEW_ROWS || e.code() == ErrorCode.POLICY_DENIED)
+                .filter(refusal -> !refusal.rule().equals(Refusal.FEW_LENDERS.name()))
+                .map(refusal -> e.hint() + " " + Submission.howToLeaveOut(refusal.site()))
+                .orElse(e.hint());
     }
 
     /** A script's own {@code stop} can say anything, at any length. */

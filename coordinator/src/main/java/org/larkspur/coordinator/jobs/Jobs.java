@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
@@ -89,7 +90,7 @@ public final class Jobs implements Leadership, AutoCloseable {
      * @param requestId may be null; if the analyst has used it before, that job is returned and nothing else is done
      * @throws LarkspurException if the script is refused
      * @throws Overloaded if there is no room for it
-     * @throws RequestIdReused if that earlier job has another script or other arguments
+     * @throws RequestIdReused if that earlier job has another script, or other arguments or sites
      */
     public JobId submit(JobRequest request, String requestId) throws IOException, InterruptedException {
         return inFlight.submit(request, requestId, () -> accept(request, requestId));
@@ -123,8 +124,22 @@ public final class Jobs implements Leadership, AutoCloseable {
         } catch (LarkspurException refusal) {
             // A deposed leader's catalog may lack what the script reads.
             leading.leaderTerm().confirm();
-            throw refusal;
+            throw request.submission().sites().isEmpty() ? refusal : amongNamedSites(refusal);
         }
+    }
+
+    /** The script knows nothing of the sites that were left out, though they may be why it fails. */
+    private static LarkspurException amongNamedSites(LarkspurException refusal) {
+        String cause;
+        if (refusal.code() == ErrorCode.KEY_MISMATCH && refusal.refusal().isEmpty()) {
+            cause =
+                    "A partner's dataset has every lender's borrowers, so a job that joins it can leave out no lender. Otherwise: ";
+        } else if (refusal.getMessage().startsWith(Catalog.NO_SUCH_DATASET)) {
+            cause = "The job sees only the sites that it names, so name those that hold it too. ";
+        } else {
+            return refusal;
+        }
+        return new LarkspurException(refusal.code(), refusal.getMessage(), cause + refusal.hint(), refusal.line());
     }
 
     /** Empty if there is no such job, or it is another analyst's. */
@@ -200,11 +215,16 @@ public final class Jobs implements Leadership, AutoCloseable {
     private JobId repeated(Job earlier, JobRequest request) throws IOException {
         Submission first = documents.request(earlier.id()).submission();
         if (!first.equals(request.submission())) {
-            throw new RequestIdReused(
-                    earlier.id(),
-                    first.script().equals(request.submission().script()) ? "other arguments" : "another script");
+            throw new RequestIdReused(earlier.id(), difference(first, request.submission()));
         }
         return earlier.id();
+    }
+
+    private static String difference(Submission first, Submission second) {
+        if (!first.script().equals(second.script())) {
+            return "another script";
+        }
+        return first.args().equals(second.args()) ? "other sites" : "other arguments";
     }
 
     private Dispatcher leading() {

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.federation.Availability;
 import org.slf4j.Logger;
@@ -20,7 +22,9 @@ final class OutageWatch {
 
     private final JobDocuments documents;
     private final Engine engine;
-    private final Map<JobId, Set<DatasetName>> datasets = new HashMap<>();
+    private final Map<JobId, Need> needs = new HashMap<>();
+
+    private record Need(Set<SiteId> named, Set<DatasetName> datasets) {}
 
     OutageWatch(JobDocuments documents, Engine engine) {
         this.documents = documents;
@@ -31,20 +35,23 @@ final class OutageWatch {
     Map<JobId, Availability> survey(Set<JobId> jobs) {
         Map<JobId, Availability> found = new HashMap<>();
         if (jobs.isEmpty() || !engine.hasOutage()) {
-            datasets.clear();
+            needs.clear();
             return found;
         }
-        datasets.keySet().retainAll(jobs);
-        Map<Set<DatasetName>, Availability> asked = new HashMap<>();
+        needs.keySet().retainAll(jobs);
+        Map<Need, Availability> asked = new HashMap<>();
         for (JobId job : jobs) {
             if (Thread.currentThread().isInterrupted()) {
                 break;
             }
             try {
-                if (!datasets.containsKey(job)) {
-                    datasets.put(job, engine.datasets(documents.request(job).submission()));
+                if (!needs.containsKey(job)) {
+                    Submission submission = documents.request(job).submission();
+                    needs.put(job, new Need(submission.sites(), engine.datasets(submission)));
                 }
-                found.put(job, asked.computeIfAbsent(datasets.get(job), engine::availability));
+                found.put(
+                        job,
+                        asked.computeIfAbsent(needs.get(job), need -> engine.availability(need.named, need.datasets)));
             } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }

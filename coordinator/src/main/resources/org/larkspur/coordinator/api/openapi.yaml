@@ -119,6 +119,11 @@ paths:
   /v1/datasets:
     get:
       summary: The catalog
+      parameters:
+        - name: site
+          in: query
+          description: Shows it as a job that names these sites sees it.
+          schema: {type: array, items: {type: string}}
       responses:
         "200":
           description: Every dataset, as its sites last announced it.
@@ -274,6 +279,11 @@ components:
                 type: [string, "null"]
                 minLength: 1
                 maxLength: 256
+              sites:
+                description: The job uses only these sites' rows, and needs no other site.
+                type: [array, "null"]
+                minItems: 1
+                items: {type: string}
               tolerance:
                 description: The relative error that you accept.
                 type: [number, "null"]
@@ -421,6 +431,7 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         script: {type: string}
         args: {type: object}
+        sites: {type: array, items: {type: string}}
         tolerance: {type: number}
 
     Plan:

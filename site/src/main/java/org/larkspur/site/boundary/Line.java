@@ -83,6 +83,9 @@ record Line(byte[] bytes, String prev, LogHead head) {
                 .map(argument -> quoted(argument.getKey()) + ":" + quoted(argument.getValue()))
                 .collect(Collectors.joining(",", "{", "}"));
         json.append(",\"args\":").append(args);
+        json.append(script.sites().stream()
+                .map(site -> quoted(site.name()))
+                .collect(Collectors.joining(",", ",\"sites\":[", "]")));
         if (withText) {
             json.append(",\"script_text\":").append(quoted(script.text()));
         }

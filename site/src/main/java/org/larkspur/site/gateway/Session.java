@@ -10,10 +10,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
@@ -25,6 +27,7 @@ import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,11 +161,13 @@ final class Session {
         Stamp stamp = Identifiers.decode(open.getStamp());
         Purpose purpose;
         Set<DatasetName> datasets;
+        List<SiteId> sites;
         Optional<DataVersion> resumed;
         try {
             purpose = new Purpose(
                     new AnalystId(open.getAnalyst()), stamp, site.current().version());
             datasets = open.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet());
+            sites = open.getSitesList().stream().map(SiteId::new).toList();
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
@@ -170,7 +175,11 @@ final class Session {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
-        OpenedScript script = new OpenedScript(subjectOf(open), open.getScript());
+        if (!hasEnoughLenders(open, datasets)) {
+            refusals.granted(new Attempts.Refused<>(Refusal.FEW_LENDERS), purpose);
+            return;
+        }
+        OpenedScript script = new OpenedScript(subjectOf(open), open.getScript(), sites);
         refusals.granted(
                         attempts.open(
                                 open.getTerm(),
@@ -188,6 +197,13 @@ final class Session {
                                 grant.lease().policy()),
                         script,
                         grant.lease()));
+    }
+
+    private boolean hasEnoughLenders(Wire.Open open, Set<DatasetName> datasets) {
+        return datasets.stream()
+                .filter(site.current().tables()::containsKey)
+                .map(dataset -> open.getLendersOrDefault(dataset.name(), Wire.Open.Lenders.getDefaultInstance()))
+                .allMatch(told -> new LenderCount(told.getIncluded(), told.getLeftOut()).satisfies(attempts.policy()));
     }
 
     private static Subject subjectOf(Wire.Open open) {

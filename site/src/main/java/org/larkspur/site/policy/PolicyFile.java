@@ -3,6 +3,7 @@ package org.larkspur.site.policy;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import org.larkspur.protocol.disk.FileStamp;
 import org.larkspur.protocol.disk.JsonFile;
@@ -55,7 +56,7 @@ public final class PolicyFile {
     }
 
     private Reading read(Optional<FileStamp> stamp) throws IOException {
-        SitePolicy policy = JsonFile.read(file, SitePolicy.class);
+        SitePolicy policy = JsonFile.read(file, SitePolicy.class, Map.of("least_lenders", SitePolicy.UNSTATED));
         try {
             return new Reading(stamp, policy, policy.approvalsBeside(file), Optional.empty());
         } catch (InvalidPathException e) {

@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -24,9 +25,17 @@ import org.larkspur.protocol.disk.JsonFile;
  *     aggregates, and approvals do not cover them. On 2.1 million rows the first such job took 114 s and 12.2 GB on one
  *     link. Name a site only if every admitted analyst may be trusted with rows, and the coordinator not to collude.
  *     See journal/0005 and journal/0064
+ * @param leastLenders the fewest sites, this one included, whose rows of a dataset a job must pool; see {@link LenderCount}
  */
 public record SitePolicy(
-        int threshold, Set<String> analysts, Set<String> datasets, Set<String> scripts, Set<String> maskedJoinsWith) {
+        int threshold,
+        Set<String> analysts,
+        Set<String> datasets,
+        Set<String> scripts,
+        Set<String> maskedJoinsWith,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders) {
+    static final int UNSTATED = 0;
+
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
 
@@ -39,7 +48,19 @@ public record SitePolicy(
     public static final SitePolicy OPEN =
             new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL), Set.of(ALL), Set.of());
 
+    public SitePolicy(
+            int threshold,
+            Set<String> analysts,
+            Set<String> datasets,
+            Set<String> scripts,
+            Set<String> maskedJoinsWith) {
+        this(threshold, analysts, datasets, scripts, maskedJoinsWith, UNSTATED);
+    }
+
     public SitePolicy {
+        if (leastLenders < 0) {
+            throw new IllegalArgumentException("\"least_lenders\" cannot be negative");
+        }
         if (threshold < LEAST_THRESHOLD) {
             throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
         }
@@ -80,11 +101,13 @@ public record SitePolicy(
 
     /** The same terms, with a threshold of at least so many rows. */
     public SitePolicy raisedTo(int rows) {
-        return rows > threshold ? new SitePolicy(rows, analysts, datasets, scripts, maskedJoinsWith) : this;
+        return rows > threshold
+                ? new SitePolicy(rows, analysts, datasets, scripts, maskedJoinsWith, leastLenders)
+                : this;
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
-        return new SitePolicy(threshold, analysts, datasets, scripts, peers);
+        return new SitePolicy(threshold, analysts, datasets, scripts, peers, leastLenders);
     }
 
     public void write(Path file) throws IOException {

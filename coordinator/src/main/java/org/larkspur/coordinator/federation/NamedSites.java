@@ -1,0 +1,69 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.List;
+import java.util.Set;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.planner.masked.MaskedProduct;
+
+/** The part of the consortium that a job has named. The other sites are in no map, and nothing waits for them. */
+record NamedSites(Hub hub, Set<SiteId> named) implements Consortium {
+    @Override
+    public Catalog catalog() {
+        return hub.catalog(named);
+    }
+
+    @Override
+    public boolean hasOutage() {
+        return hub.hasOutage();
+    }
+
+    @Override
+    public Availability availability(Set<DatasetName> datasets) {
+        return hub.availability(named, datasets);
+    }
+
+    @Override
+    public SiteRates rates(SiteId site) {
+        return hub.rates(site);
+    }
+
+    @Override
+    public boolean shares(Fragment.Moments moments) {
+        return hub.shares(named, moments);
+    }
+
+    @Override
+    public boolean holds(MaskedProduct product) {
+        return hub.holds(product);
+    }
+
+    @Override
+    public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets)
+            throws InterruptedException {
+        return hub.open(attempt, submission, datasets);
+    }
+
+    @Override
+    public Federation resume(AttemptId attempt, Submission submission, Resumption from) throws InterruptedException {
+        return hub.resume(attempt, submission, from);
+    }
+
+    /** @throws LarkspurException if one of them is no member or has never announced, since the job would lack its rows */
+    void requireKnown() {
+        List<SiteId> all = hub.members().stream().map(Member::site).toList();
+        for (SiteId site : named) {
+            if (!all.contains(site)) {
+                throw Submission.noSuchSite(site.name(), all);
+            } else if (hub.member(site).announcement().isEmpty()) {
+                throw RoundTripFailures.unheard(site);
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+"""Confines a client's calls to some of the sites."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import urlencode
+
+from ._coordinators import Coordinators
+
+
+class SomeSites:
+    """Stands in for the coordinators, and names the sites in each call that depends on them."""
+
+    def __init__(self, whole: "Coordinators | SomeSites", names: Sequence[str], *, keep: bool) -> None:
+        self.addresses: list[str] = whole.addresses
+        self._whole = whole
+        self._names = names
+        self._keep = keep
+        known = _names_of(whole)
+        for name in names:
+            if name not in known:
+                raise ValueError(f"there is no site named {name!r}; this client's sites are {known}")
+        if not any(map(self._covers, known)):
+            raise ValueError("no site would be left")
+
+    def call(
+        self, method: str, path: str, body: dict[str, Any] | None = None, held: float = 0, deadline: float = math.inf
+    ) -> Any:
+        if body is not None and path in ("/v1/jobs", "/v1/explain"):
+            body = body | {"sites": self._sites()}
+        elif path == "/v1/datasets":
+            path += "?" + urlencode({"site": self._sites()}, doseq=True)
+        return self._root().call(method, path, body, held, deadline)
+
+    def _root(self) -> Coordinators:
+        return self._whole._root() if isinstance(self._whole, SomeSites) else self._whole
+
+    def _covers(self, site: str) -> bool:
+        return (site in self._names) == self._keep
+
+    def _sites(self) -> list[str]:
+        """The others are looked up each time, so that a lender who joins later is not left out."""
+        return list(self._names) if self._keep else list(filter(self._covers, _names_of(self._whole)))
+
+
+def _names_of(sites: Coordinators | SomeSites) -> list[str]:
+    if isinstance(sites, SomeSites):
+        return sites._sites()
+    return [site["name"] for site in sites.call("GET", "/v1/sites")["sites"]]
