@@ -115,6 +115,7 @@ def test_the_command_names_sites_on_a_cluster_and_on_pooled_files(three, tmp_pat
 
 
 def test_with_a_lender_cut_off_jobs_without_it_complete_under_any_leader(three):
+    leader = three.leader()
     three.command("cut", "south")
     others = larkspur.connect(three.folder).without("south")
     assert others.datasets()["loans"].rows == 900 and others.only("north").datasets()["loans"].rows == 500
@@ -125,7 +126,6 @@ def test_with_a_lender_cut_off_jobs_without_it_complete_under_any_leader(three):
         others.only("south")
 
     with three.analyst() as api:
-        leader = three.leader()
         job = api.submit(DESCENT, {}, sites=TWO, force={"loops": "step"}).body["id"]
         eventually(lambda: api.job(job)["stats"]["round_trips"] > 0, 60, "the job to pin its versions")
         three.kill(leader)
