@@ -3,6 +3,7 @@ package org.larkspur.cli.analyst;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.SubmitRequest;
@@ -78,7 +79,7 @@ public final class RunCommand extends Subcommand {
 
     private void runPooled(SubmitRequest request) throws IOException {
         try {
-            report.finished(Script.compile(request.script())
+            report.finished(Script.compile(Procedures.expand(request.script()))
                     .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled, err())::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);

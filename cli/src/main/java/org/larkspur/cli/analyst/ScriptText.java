@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import picocli.CommandLine.Parameters;
@@ -20,7 +21,7 @@ final class ScriptText {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
     private static final Pattern QUOTED = Pattern.compile("\".*\"", Pattern.DOTALL);
 
-    @Parameters(index = "0", paramLabel = "SCRIPT", description = "A DML file.")
+    @Parameters(index = "0", paramLabel = "SCRIPT", description = "A DML file, or library:NAME.")
     private Path script;
 
     @Parameters(
@@ -29,7 +30,11 @@ final class ScriptText {
             description = "The script's $NAME: a number, TRUE, FALSE, or else text.")
     private Map<String, String> arguments = new LinkedHashMap<>();
 
+    /** As a submission has it. */
     String text() throws IOException {
+        if (script.toString().startsWith(Procedures.PREFIX)) {
+            return script.toString();
+        }
         return new String(Files.readAllBytes(script), StandardCharsets.UTF_8);
     }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.jobs.JobRequest;
 
@@ -35,7 +36,9 @@ record JobBody(JobRequest request, String requestId) {
             }
         });
         String script = text(body.path("script"), "script", MAX_SCRIPT_CHARACTERS);
-        SortedMap<String, Object> args = entries(body, "args", JobBody::argument);
+        // A procedure's lists of columns and its models are long.
+        int longest = script.startsWith(Procedures.PREFIX) ? MAX_BYTES : MAX_TEXT_CHARACTERS;
+        SortedMap<String, Object> args = entries(body, "args", (name, value) -> argument(name, value, longest));
         Map<String, String> force = entries(body, "force", (name, value) -> text(value, name, MAX_NAME_CHARACTERS));
         return new JobBody(
                 new JobRequest(new Submission(analyst, script, args), new RunOptions(tolerance(body), force)),
@@ -77,7 +80,7 @@ record JobBody(JobRequest request, String requestId) {
         return entries;
     }
 
-    private static Object argument(String name, JsonNode value) {
+    private static Object argument(String name, JsonNode value, int longest) {
         if (value.isIntegralNumber() && value.canConvertToLong()) {
             return value.longValue();
         }
@@ -88,7 +91,7 @@ record JobBody(JobRequest request, String requestId) {
             return value.booleanValue();
         }
         if (value.isTextual()) {
-            return text(value, name, MAX_TEXT_CHARACTERS);
+            return text(value, name, longest);
         }
         throw Rejection.malformed("the argument '" + name + "' must be a finite number, a boolean or a string");
     }

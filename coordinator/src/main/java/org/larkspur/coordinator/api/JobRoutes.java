@@ -33,14 +33,14 @@ final class JobRoutes {
     void submit(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
         checkCanPlan();
-        JobId id = jobs.submit(body.request(), body.requestId());
+        JobId id = jobs.submit(new LibraryCalls(jobs).completed(body.request()), body.requestId());
         ApiJson.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
     }
 
-    void explain(AnalystId analyst, Context http) throws InterruptedException {
+    void explain(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
         checkCanPlan();
-        ApiJson.reply(http, jobs.explain(body.request()));
+        ApiJson.reply(http, jobs.explain(new LibraryCalls(jobs).completed(body.request())));
     }
 
     void list(AnalystId analyst, Context http) {

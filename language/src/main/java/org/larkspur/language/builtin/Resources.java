@@ -1,12 +1,8 @@
 package org.larkspur.language.builtin;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
+import org.larkspur.algebra.ShippedText;
 
-/** Text that ships inside the jar. */
+/** The language's own text files. */
 public final class Resources {
     private Resources() {}
 
@@ -16,10 +12,6 @@ public final class Resources {
     }
 
     static String text(String name) {
-        try (InputStream in = Resources.class.getResourceAsStream(name)) {
-            return new String(Objects.requireNonNull(in, name).readAllBytes(), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return ShippedText.beside(Resources.class, name);
     }
 }

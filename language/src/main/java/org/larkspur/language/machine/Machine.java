@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Fork;
+import org.larkspur.language.builtin.Arguments;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.Call;
 import org.larkspur.language.builtin.Conversions;
@@ -36,7 +37,7 @@ final class Machine {
     private static final int WORK_OF_AN_ITEM = 10;
 
     private final Program program;
-    private final Map<String, Object> args;
+    private final Arguments args;
     private final Graph graph;
     private final List<CallFrame> frames;
     private final List<Value> stack;
@@ -45,7 +46,7 @@ final class Machine {
 
     Machine(Program program, Map<String, Object> args, Graph graph) {
         this.program = program;
-        this.args = args;
+        this.args = new Arguments(program.signature(), args, graph);
         this.graph = graph;
         this.frames = new ArrayList<>(List.of(new CallFrame(program.main())));
         this.stack = new ArrayList<>();
@@ -129,15 +130,14 @@ final class Machine {
     }
 
     private void argument(Instruction.Argument argument) {
-        Object given = args.get(argument.name());
-        if (given == null && !argument.hasFallback()) {
+        Optional<Value> given = args.find(argument.name());
+        if (given.isEmpty() && !argument.hasFallback()) {
             throw Errors.script(
                     "the argument $" + argument.name() + " is not given", "Pass it, or give it a default with ifdef.");
         }
-        if (given != null) {
-            Value value = Value.of(given);
+        if (given.isPresent()) {
             drop(argument.hasFallback() ? 1 : 0);
-            stack.add(value);
+            stack.add(given.get());
         }
     }
 

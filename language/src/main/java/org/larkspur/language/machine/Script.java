@@ -20,6 +20,7 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
+import org.larkspur.language.builtin.Arguments;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
@@ -88,7 +89,10 @@ public final class Script {
 
     /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */
     public Set<DatasetName> datasets(Map<String, Object> args, Catalog catalog) {
-        Predicate<String> mayBeRead = program.readNames().given(args);
+        Set<String> typed = program.signature()
+                .map(signature -> Arguments.datasets(signature, args, catalog))
+                .orElse(Set.of());
+        Predicate<String> mayBeRead = program.readNames().given(args).or(typed::contains);
         return catalog.names().stream()
                 .filter(dataset -> mayBeRead.test(dataset.name()))
                 .collect(Collectors.toCollection(TreeSet::new));
