@@ -37,7 +37,7 @@ record JobBody(JobRequest request, String requestId) {
         });
         String script = text(body.path("script"), "script", MAX_SCRIPT_CHARACTERS);
         // A procedure's lists of columns and its models are long.
-        int longest = script.startsWith(Procedures.PREFIX) ? MAX_BYTES : MAX_TEXT_CHARACTERS;
+        int longest = Procedures.TEXTS.containsValue(Procedures.expand(script)) ? MAX_BYTES : MAX_TEXT_CHARACTERS;
         SortedMap<String, Object> args = entries(body, "args", (name, value) -> argument(name, value, longest));
         Map<String, String> force = entries(body, "force", (name, value) -> text(value, name, MAX_NAME_CHARACTERS));
         return new JobBody(

@@ -42,7 +42,7 @@ record LibraryCalls(Jobs jobs) {
                     && text.startsWith(Model.OF_A_JOB)) {
                 args.put(
                         parameter.name(),
-                        modelOf(text.substring(Model.OF_A_JOB.length()), parameter, asked)
+                        modelOf(text.split(" ", 2)[0].substring(Model.OF_A_JOB.length()), parameter, asked)
                                 .text());
             }
         }
