@@ -30,6 +30,7 @@ import org.larkspur.site.gateway.ProvisionalStore;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
 import org.larkspur.site.migration.StoreMigration;
+import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.Secret;
@@ -65,7 +66,7 @@ public record SiteNode(
             throw new IOException(tls.certificate() + " is not the certificate of the site " + config.name());
         }
         config.makeFoldersPrivate();
-        PolicyFile policy = new PolicyFile(config.policyFile());
+        PolicyFile policy = new PolicyFile(config.policyFile(), new LibraryConsent(Optional.of(config.markDir())));
         policy.warnIfOpen();
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         KeptSegments segments = config.keptSegments();

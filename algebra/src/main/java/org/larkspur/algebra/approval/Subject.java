@@ -15,10 +15,14 @@ public record Subject(String scriptSha256, SortedMap<String, String> args) {
 
     /** An argument is a Long, a Double, a Boolean or a String. */
     public static Subject of(String script, Map<String, Object> args) {
+        return ofHash(Sha256.hex(script), args);
+    }
+
+    public static Subject ofHash(String scriptSha256, Map<String, Object> args) {
         SortedMap<String, String> written = new TreeMap<>();
         args.forEach(
                 (name, value) -> written.put(name, value instanceof String ? "'" + value + "'" : value.toString()));
-        return new Subject(Sha256.hex(script), written);
+        return new Subject(scriptSha256, written);
     }
 
     public Lineage lineage() {

@@ -76,8 +76,48 @@ public enum Refusal implements Answer {
             "Ask the site's owner to publish it with one row for each borrower, or without keys if it is never joined."),
     NOT_ADMITTED(
             ErrorCode.POLICY_DENIED,
-            "the site's policy does not admit this analyst, dataset or script",
-            "Ask the site's owner for access. If the script was approved before an upgrade, the owner can renew that by running 'larkspur approve' on it again."),
+            "the site's policy does not admit this script with these arguments, or else this analyst or dataset",
+            "Use the library, or ask the site's owner for access or an approval. A script that declares its arguments is approved once for all their values: see docs/library.md. Any other needs 'larkspur approve', again after an upgrade."),
+    UNAPPROVED_LIBRARY(
+            ErrorCode.POLICY_DENIED,
+            "the site's policy does not admit this version of the library",
+            "Ask the site's owner to run 'larkspur library', which shows the scripts and what to add to the policy."),
+    UNFIT_ARGUMENT(
+            ErrorCode.SCRIPT_ERROR,
+            "an argument does not fit its type, or the site's columns",
+            "Check the names and levels with 'larkspur datasets'. One formula cannot mix two sites' columns."),
+    UNDECLARED_COHORT(
+            ErrorCode.POLICY_DENIED,
+            "a condition in 'where', or the folds, cut the rows in a way that the site's policy does not declare",
+            "Keep to the site's segments, and to at most 10 folds. Or ask its owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
+    SMALL_SEGMENT(
+            ErrorCode.POLICY_DENIED,
+            "the columns and folds in 'where' cut the site's rows into parts of which one is too small, even if this job leaves it out",
+            "Cut by fewer columns at once, or use fewer folds. Or ask the site's owner for coarser 'segments', with rare levels pooled and rare gaps filled."),
+    UNDECLARED_COLUMN(
+            ErrorCode.POLICY_DENIED,
+            "a derived column or label is not one that the site's policy admits",
+            "Use a stored column c, log(c), log(1 + c), sqrt(c), c ^ 2, c / d, is.nan(c), or a test of one column's levels or segments. Or ask the site's owner to list your formula under 'derived' in the policy."),
+    FEW_ROWS_DIFFER(
+            ErrorCode.POLICY_DENIED,
+            "a derived column or label tests a column that has a rare level or a few gaps, or divides by one in which a few rows stand out",
+            "Use the stored column, or ask the site's owner to list your formula under 'derived' in the policy."),
+    UNDECLARED_WEIGHT(
+            ErrorCode.POLICY_DENIED,
+            "the weight or the offset is not one that the site's policy lists",
+            "Ask the site's owner to list it under 'weights' in the policy."),
+    TYPED_IN(
+            ErrorCode.POLICY_DENIED,
+            "numbers that would meet the rows, such as coefficients or a fill, were typed in, or come from a job without this site",
+            "Fit the model again with this site's rows, and let the fit learn its fills. To use fixed numbers, ask the site's owner to list their formula under 'derived' in the policy."),
+    NOT_ROUND(
+            ErrorCode.POLICY_DENIED,
+            "a penalty or a share that decides how rows are scored has more than one significant digit",
+            "Give a number such as 0.3 or 20. If it is a model's penalty, fit the model again with it."),
+    NOT_OF_THE_PROCEDURE(
+            ErrorCode.POLICY_DENIED,
+            "the aggregate goes beyond the columns, the cohort or the operators that the procedure declares",
+            "Ask the script's author to take rows only from its arguments, and to declare what it uses: see docs/library.md."),
     VERSION_GONE(
             ErrorCode.VERSION_UNAVAILABLE,
             "the site no longer holds the data version that the job pinned",

@@ -24,13 +24,22 @@ import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.source.SchemaFile;
 
 /** What happens once in a cluster's life: its sites get their data, and everyone gets keys. */
-public record Bootstrap(DataOrigin origin, int coordinators, int analysts) {
+public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SitePolicy policy) {
     private static final List<String> HOSTS = List.of(Ports.HOST, "localhost");
 
     public Bootstrap {
         if (coordinators < 1 || analysts < 1) {
             throw new IllegalArgumentException("a cluster needs at least one coordinator and one analyst");
         }
+    }
+
+    public Bootstrap(DataOrigin origin, int coordinators, int analysts) {
+        this(origin, coordinators, analysts, SitePolicy.OPEN);
+    }
+
+    /** To masked exchange, with every site unless it names some. */
+    static SitePolicy optingIn(SitePolicy policy) {
+        return policy.maskedJoinsWith().isEmpty() ? policy.withMaskedJoins(Set.of("*")) : policy;
     }
 
     /** The layout that this returns has no ports yet. */
@@ -47,8 +56,7 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts) {
             authority.issueToSite(site).save(node.keys());
             PrivateFile.replace(node.keyDigestSecret(), keyDigestSecret);
             PrivateFile.replace(node.siteSecret(), RandomSecrets.fresh());
-            (conditions.maskedJoins() ? SitePolicy.OPEN.withMaskedJoins(Set.of("*")) : SitePolicy.OPEN)
-                    .write(node.policy());
+            (conditions.maskedJoins() ? optingIn(policy) : policy).write(node.policy());
         }
         RunFolder.Node first = folder.node(names.getFirst());
         SortedMap<String, String> tokens = new TokenFile(first.tokens()).issue(analystNames());

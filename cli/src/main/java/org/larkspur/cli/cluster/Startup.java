@@ -17,7 +17,7 @@ import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.Json;
 import org.larkspur.protocol.disk.PrivateFolder;
-import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
 
 /** {@code cluster up}: founds a cluster or brings one back, and waits until jobs can run. If it fails, it stops what it started. */
 public final class Startup {
@@ -84,7 +84,7 @@ public final class Startup {
     private void optIn(List<String> sites) throws IOException {
         for (String site : sites) {
             Path policy = folder.node(site).policy();
-            new PolicyFile(policy).current().withMaskedJoins(Set.of("*")).write(policy);
+            Bootstrap.optingIn(SitePolicy.read(policy)).write(policy);
         }
     }
 

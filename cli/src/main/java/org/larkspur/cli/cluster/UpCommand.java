@@ -3,6 +3,7 @@ package org.larkspur.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.ByteSize;
@@ -10,6 +11,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,6 +73,12 @@ final class UpCommand extends Subcommand {
             description = "Every site opts in to masked exchange. See docs/partners.md.")
     private boolean allowMaskedJoins;
 
+    @Option(
+            names = "--policy",
+            paramLabel = "FILE",
+            description = "Every site's policy, from now on. Default: one that admits any script. See docs/library.md.")
+    private Optional<Path> policyFile = Optional.empty();
+
     private static final class Source {
         @Option(
                 names = "--data",
@@ -93,17 +101,28 @@ final class UpCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException, InterruptedException {
-
+        Optional<SitePolicy> policy = policyFile.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new PolicyFile(policyFile.get()).current().movedFrom(policyFile.get()));
+        allowMaskedJoins |=
+                policy.filter(terms -> !terms.maskedJoinsWith().isEmpty()).isPresent();
         Startup startup = new Startup(dir.folder(), err());
         if (startup.exists()) {
             ClusterLayout layout = dir.cluster().layout();
             checkSameCluster(layout);
+            for (String site : policy.isPresent() ? layout.sites() : List.<String>of()) {
+                (allowMaskedJoins ? Bootstrap.optingIn(policy.get()) : policy.get())
+                        .write(dir.folder().node(site).policy());
+            }
             startup.bringBack(conditionsOver(layout.conditions()));
         } else if (source == null) {
             throw new CommandFailure(Exit.USAGE, "a new cluster needs --data DATA or --rows N");
         } else {
-            Bootstrap bootstrap =
-                    new Bootstrap(source.origin(), coordinators.orElse(1), analysts.orElse(DEFAULT_ANALYSTS));
+            Bootstrap bootstrap = new Bootstrap(
+                    source.origin(),
+                    coordinators.orElse(1),
+                    analysts.orElse(DEFAULT_ANALYSTS),
+                    policy.orElse(SitePolicy.OPEN));
             startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
         }
         out().printf(

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.cli.DataFile;
@@ -16,6 +17,7 @@ import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.site.SiteConfig;
+import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 
@@ -37,6 +39,9 @@ final class NodeChecks {
         findings.add(KeyChecks.secret("key digest secret", site.keyDigestSecret()));
         findings.add(Finding.of("policy", () -> {
             SitePolicy policy = new PolicyFile(site.policyFile()).current();
+            if (new LibraryConsent(Optional.of(site.markDir())).isNeededFor(policy)) {
+                return Finding.warning("policy", LibraryConsent.NEEDED_WARNING);
+            }
             return policy.needsApprovals()
                     ? Finding.ok("policy", "only approved scripts, with a threshold of " + policy.threshold() + " rows")
                     : Finding.warning("policy", SitePolicy.ANY_SCRIPT_WARNING);

@@ -13,6 +13,7 @@ import org.larkspur.cli.analyst.DatasetsCommand;
 import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
 import org.larkspur.cli.analyst.JobsCommand;
+import org.larkspur.cli.analyst.LibraryCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.ScopeType;
             SchemaCommand.class,
             PublishCommand.class,
             ApproveCommand.class,
+            LibraryCommand.class,
             AuthorityCommand.class,
             EnrolCommand.class,
             TokenCommand.class,

@@ -13,7 +13,6 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Work;
-import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
@@ -34,14 +33,14 @@ final class JoinedSites implements Federation {
     private final PinnedSites pinned;
     private final MaskedBuilds builds;
     private final RoundTrips attempt;
-    private final AnalystId analyst;
+    private final Asker asker;
     private final SiteGroups groups;
 
-    JoinedSites(PinnedSites pinned, MaskedBuilds builds, RoundTrips attempt, AnalystId analyst) {
+    JoinedSites(PinnedSites pinned, MaskedBuilds builds, RoundTrips attempt, Asker asker) {
         this.pinned = pinned;
         this.builds = builds;
         this.attempt = attempt;
-        this.analyst = analyst;
+        this.asker = asker;
         this.groups = new SiteGroups(pinned.catalog());
     }
 
@@ -57,8 +56,8 @@ final class JoinedSites implements Federation {
                 spanning.values().stream().map(Spanning::pairings).toList();
         boolean built = products.stream().flatMap(List::stream).allMatch(builds::has);
         Map<SiteId, List<Answer>> ordinary = new HashMap<>();
-        Map<Pairing, MaskedBuild.Outcome> outcomes = builds.await(
-                products, attempt, analyst, () -> ordinary.putAll(built ? Map.of() : pinned.exchange(rest)));
+        Map<Pairing, MaskedBuild.Outcome> outcomes =
+                builds.await(products, attempt, asker, () -> ordinary.putAll(built ? Map.of() : pinned.exchange(rest)));
         pinned.exchange(built ? rest : without(work, _ -> true), reusesOf(outcomes))
                 .forEach(ordinary::putIfAbsent);
         Map<SiteId, List<Answer>> answers = new HashMap<>();

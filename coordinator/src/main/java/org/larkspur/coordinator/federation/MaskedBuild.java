@@ -14,7 +14,6 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
-import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
@@ -36,7 +35,7 @@ final class MaskedBuild {
     private final Hub hub;
     private final RoundTrips trips;
     private final Pairing pairing;
-    private final AnalystId analyst;
+    private final Asker asker;
     private final JobId job;
     private final CpuThrottle throttle;
     private final BuildPrecedence.Turn turn;
@@ -50,14 +49,14 @@ final class MaskedBuild {
             Hub hub,
             RoundTrips trips,
             Pairing pairing,
-            AnalystId analyst,
+            Asker asker,
             JobId job,
             CpuThrottle throttle,
             BuildPrecedence.Turn turn) {
         this.hub = hub;
         this.trips = trips;
         this.pairing = pairing;
-        this.analyst = analyst;
+        this.asker = asker;
         this.job = job;
         this.throttle = throttle;
         this.turn = turn;
@@ -249,10 +248,9 @@ final class MaskedBuild {
             dealtFor = stamp;
             dealtAt = hub.clock().nanos();
         }
-        return Wire.Step.newBuilder()
+        return asker.step(false)
                 .setTerm(trips.termAt(party.site()))
                 .setStamp(stamp)
-                .setAnalyst(analyst.name())
                 .setVersion(party.version().name())
                 .setDeal(dealer.orElseThrow().dealTo(party.site()).toBuilder()
                         .setConnectMillis((int) connectWithin.toMillis()));

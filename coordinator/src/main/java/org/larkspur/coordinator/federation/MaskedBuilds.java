@@ -20,7 +20,6 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
@@ -48,29 +47,28 @@ final class MaskedBuilds {
 
     private static final class Build {
         final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
-        final AnalystId analyst;
+        final Asker asker;
         final PeerOutage outage;
         final long begun;
         Thread thread;
         int waiters;
 
-        Build(AnalystId analyst, PeerOutage outage, long begun) {
-            this.analyst = analyst;
+        Build(Asker asker, PeerOutage outage, long begun) {
+            this.asker = asker;
             this.outage = outage;
             this.begun = begun;
         }
 
         /**
-         * A site that shuts out the analyst who began the build has said nothing of the others who wait for it. Nor has a
+         * A site that shuts out the analyst or the script that began the build has said nothing of the others who wait for it. Nor has a
          * link that was last tried before they came.
          */
-        boolean wasRefusedOnlyToOthers(AnalystId waiter, long waitingSince) {
+        boolean wasRefusedOnlyToOthers(Asker waiter, long waitingSince) {
             return outcome.state() == Future.State.SUCCESS
                     && outcome.resultNow() instanceof MaskedBuild.Refused(SiteId _, Refusal refusal)
                     && switch (refusal) {
-                        case NOT_ADMITTED -> !waiter.equals(analyst);
                         case PEER_LOST -> outage.wasGivenUpSince(begun) && !outage.wasGivenUpSince(waitingSince);
-                        default -> false;
+                        default -> refusal.code() == ErrorCode.POLICY_DENIED && !waiter.equals(asker);
                     };
         }
     }
@@ -126,7 +124,7 @@ final class MaskedBuilds {
      * @param meanwhile is run once the builds have begun
      */
     Map<Pairing, MaskedBuild.Outcome> await(
-            Collection<List<Pairing>> products, RoundTrips attempt, AnalystId analyst, Task meanwhile)
+            Collection<List<Pairing>> products, RoundTrips attempt, Asker asker, Task meanwhile)
             throws InterruptedException {
         Map<Pairing, MaskedBuild.Outcome> outcomes = new HashMap<>();
         Map<Pairing, Build> open = new HashMap<>();
@@ -134,7 +132,7 @@ final class MaskedBuilds {
         long since = hub.clock().nanos();
         try {
             Consumer<Pairing> follow = pairing -> {
-                Build build = join(pairing, attempt, analyst, since);
+                Build build = join(pairing, attempt, asker, since);
                 open.put(pairing, build);
                 var _ = build.outcome.whenComplete((_, _) -> ended.add(pairing));
             };
@@ -146,7 +144,7 @@ final class MaskedBuilds {
                         "masked products, of which %d of %d are built"
                                 .formatted(outcomes.size(), outcomes.size() + open.size()));
                 Pairing pairing = ended.take();
-                if (open.containsKey(pairing) && open.get(pairing).wasRefusedOnlyToOthers(analyst, since)) {
+                if (open.containsKey(pairing) && open.get(pairing).wasRefusedOnlyToOthers(asker, since)) {
                     leave(pairing, open.remove(pairing));
                     follow.accept(pairing);
                 } else if (open.containsKey(pairing)) {
@@ -183,12 +181,11 @@ final class MaskedBuilds {
                 .toList();
     }
 
-    private synchronized Build join(Pairing pairing, RoundTrips attempt, AnalystId analyst, long since) {
+    private synchronized Build join(Pairing pairing, RoundTrips attempt, Asker asker, long since) {
         Lineage name = pairing.name();
         Build build = Optional.ofNullable(builds.get(name))
-                .filter(known -> !known.wasRefusedOnlyToOthers(analyst, since))
-                .orElseGet(
-                        () -> new Build(analyst, outageOf(pairing), hub.clock().nanos()));
+                .filter(known -> !known.wasRefusedOnlyToOthers(asker, since))
+                .orElseGet(() -> new Build(asker, outageOf(pairing), hub.clock().nanos()));
         if (build.waiters == 0) {
             if (builds.size() >= MOST_BUILDS) {
                 throw new LarkspurException(
@@ -202,7 +199,7 @@ final class MaskedBuilds {
                             table -> build.outcome.complete(new MaskedBuild.Built(table)),
                             () -> build.thread = Thread.ofVirtual()
                                     .name("masked-build")
-                                    .start(() -> run(build, pairing, attempt, analyst)));
+                                    .start(() -> run(build, pairing, attempt, asker)));
         }
         build.waiters++;
         return build;
@@ -222,9 +219,9 @@ final class MaskedBuilds {
         }
     }
 
-    private void run(Build build, Pairing pairing, RoundTrips first, AnalystId analyst) {
+    private void run(Build build, Pairing pairing, RoundTrips first, Asker asker) {
         try {
-            MaskedBuild.Outcome outcome = build(pairing, first, analyst);
+            MaskedBuild.Outcome outcome = build(pairing, first, asker);
             if (outcome instanceof MaskedBuild.Built(MomentTable table)) {
                 keep(pairing, table);
             }
@@ -234,8 +231,7 @@ final class MaskedBuilds {
         }
     }
 
-    private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, AnalystId analyst)
-            throws InterruptedException {
+    private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, Asker asker) throws InterruptedException {
         long serial = serials.incrementAndGet();
         JobId job = first.attempt().job();
         // Serials start again under each leader, while a site may still hold the last leader's build.
@@ -246,7 +242,7 @@ final class MaskedBuilds {
         building.add(own);
         try (BuildPrecedence.Turn turn =
                 precedence.join(Set.of(pairing.caller().site(), pairing.host().site()))) {
-            return new MaskedBuild(hub, trips, pairing, analyst, job, throttle, turn).run(places, outageOf(pairing));
+            return new MaskedBuild(hub, trips, pairing, asker, job, throttle, turn).run(places, outageOf(pairing));
         } finally {
             trips.close();
             building.remove(own);

@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.ArgumentCodec;
 
 /** The round trip that opens an attempt, or opens it again under a new leader. */
 final class Pinning {
@@ -32,7 +33,7 @@ final class Pinning {
         Wire.Open.Builder open =
                 Wire.Open.newBuilder().setAnalyst(submission.analyst().name()).setScript(submission.script());
         datasets.stream().sorted().forEach(dataset -> open.addDatasets(dataset.name()));
-        submission.args().forEach((name, value) -> open.putArgs(name, argument(value)));
+        open.putAllArgs(ArgumentCodec.encode(submission.args()));
         this.request = open.build();
     }
 
@@ -126,16 +127,5 @@ final class Pinning {
                         .setResumedVersion(resumed == null ? "" : resumed.name()))
                 .build()
                 .toByteString();
-    }
-
-    private static Wire.Argument argument(Object value) {
-        Wire.Argument.Builder argument = Wire.Argument.newBuilder();
-        switch (value) {
-            case Long integer -> argument.setInteger(integer);
-            case Double real -> argument.setReal(real);
-            case Boolean truth -> argument.setTruth(truth);
-            default -> argument.setText(value.toString());
-        }
-        return argument.build();
     }
 }

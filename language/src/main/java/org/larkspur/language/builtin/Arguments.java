@@ -1,6 +1,5 @@
 package org.larkspur.language.builtin;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.function.ToDoubleFunction;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Catalog;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.library.Model;
@@ -89,7 +87,7 @@ public final class Arguments {
         matched.forEach((parameter, value) -> {
             String name = parameter.name();
             switch (parameter.type()) {
-                case DATASET -> bindLenders(values, main, rows);
+                case DATASET -> values.put(name + "_guarded", () -> Central.truth(isGuarded(main)));
                 case CONDITION, COLUMNS, COLUMN, WEIGHT, FOLDS ->
                     bindRows(values, name, variablesOf(parameter, names), rows);
                 case MODEL_OF -> {
@@ -138,23 +136,9 @@ public final class Arguments {
         }
     }
 
-    private void bindLenders(Map<String, Supplier<Value>> values, DatasetName main, ArgumentRows rows) {
-        Supplier<List<Holding>> largestFirst = () -> graph.datasets().holdings(main).stream()
-                .filter(holding -> holding.rows() > 0)
-                .sorted(Comparator.comparingLong(Holding::rows).reversed())
-                .toList();
-        values.put("data_sizes", () -> row(largestFirst.get(), holding -> (double) holding.rows()));
-        values.put(
-                "data_lenders",
-                () -> rows.of(largestFirst.get().stream()
-                        .map(holding -> RowExpr.source(main, holding.schema().size())
-                                .select(0)
-                                .heldBy(List.of(holding.site())))
-                        .toList()));
-        values.put(
-                "data_guarded",
-                () -> Central.truth(graph.datasets() instanceof Datasets.Federated(Catalog catalog)
-                        && catalog.map(main).sites().stream().anyMatch(catalog::needsApprovals)));
+    private boolean isGuarded(DatasetName main) {
+        return graph.datasets() instanceof Datasets.Federated(Catalog catalog)
+                && catalog.map(main).sites().stream().anyMatch(catalog::needsApprovals);
     }
 
     /** A level's code shifts when a publication adds another level. This number does not. */

@@ -1,6 +1,7 @@
 package org.larkspur.planner.approval;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,13 +9,17 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Scenario;
@@ -66,7 +71,24 @@ public final class Approver {
         this.catalog = catalog;
     }
 
+    /** A script that needs masked exchange is drafted as if all had opted in. Each site's policy still decides that. */
     public static Draft draft(Subject subject, Script script, Map<String, Object> args, Catalog catalog) {
+        try {
+            return draftFor(subject, script, args, catalog);
+        } catch (LarkspurException e) {
+            if (e.code() != ErrorCode.CROSS_SITE_ROWS) {
+                throw e;
+            }
+            List<Holding> holdings = catalog.datasets().stream()
+                    .flatMap(map -> map.holdings().stream())
+                    .toList();
+            Map<SiteId, MaskedTerms> optIns = new HashMap<>();
+            holdings.forEach(holding -> optIns.put(holding.site(), new MaskedTerms(Set.of("*"), true, 0)));
+            return draftFor(subject, script, args, new Catalog(holdings, optIns));
+        }
+    }
+
+    private static Draft draftFor(Subject subject, Script script, Map<String, Object> args, Catalog catalog) {
         PossibleFragments fragments = new PossibleFragments(script, args, catalog);
         Approver approver = new Approver(fragments, catalog);
         approver.explore();
@@ -140,16 +162,18 @@ public final class Approver {
 
     /** The number of rows is data too: an approval should outlast the next version. */
     private static Catalog grown(Catalog catalog) {
-        return new Catalog(catalog.datasets().stream()
-                .flatMap(map -> map.holdings().stream())
-                .map(old -> new Holding(
-                        old.site(),
-                        old.dataset(),
-                        old.schema(),
-                        3 * old.rows(),
-                        old.meanKey(),
-                        old.meanKeyRest(),
-                        old.keys()))
-                .toList());
+        return new Catalog(
+                catalog.datasets().stream()
+                        .flatMap(map -> map.holdings().stream())
+                        .map(old -> new Holding(
+                                old.site(),
+                                old.dataset(),
+                                old.schema(),
+                                3 * old.rows(),
+                                old.meanKey(),
+                                old.meanKeyRest(),
+                                old.keys()))
+                        .toList(),
+                catalog.optIns());
     }
 }

@@ -22,6 +22,7 @@ import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.GramFamily;
+import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.GramDecision;
@@ -48,7 +49,7 @@ final class PossibleFragments {
 
     /**
      * @param turn how often the script has been by the line, counted from 1
-     * @param premise whether the planner asks it, to confirm a rewrite, and the script never sees its value
+     * @param premise whether it only confirms a rewrite, or is one side of a masked product, so that the script never sees its value
      */
     record Sent(Fragment fragment, int line, int turn, boolean premise) {}
 
@@ -64,7 +65,8 @@ final class PossibleFragments {
 
     /** @return whether the rehearsal reached the script's end */
     boolean rehearse(Catalog catalog, Scenario scenario, Consumer<Sent> audience) {
-        Lowering lowering = new Lowering(new SiteGroups(catalog));
+        SiteGroups groups = new SiteGroups(catalog);
+        Lowering lowering = new Lowering(groups);
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
@@ -73,9 +75,11 @@ final class PossibleFragments {
                     int turn = turns.merge(demand.line(), 1, Integer::sum);
                     Fragment asked = demand.fragment();
                     CallSite origin = CallSite.of(demand.line(), asked);
-                    fragmentsOf(origin, asked, lowering)
-                            .forEach((fragment, premise) ->
-                                    audience.accept(new Sent(fragment, demand.line(), turn, premise)));
+                    fragmentsOf(origin, asked, lowering).forEach((fragment, premise) -> {
+                        audience.accept(new Sent(fragment, demand.line(), turn, premise));
+                        maskedSides(fragment, groups)
+                                .forEach(side -> audience.accept(new Sent(side, demand.line(), turn, true)));
+                    });
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
@@ -83,6 +87,15 @@ final class PossibleFragments {
         } catch (LarkspurException impossibleScenario) {
             return false;
         }
+    }
+
+    /** What the two sites are sent in place of a table that spans them. */
+    private static List<Fragment> maskedSides(Fragment fragment, SiteGroups groups) {
+        return fragment instanceof Fragment.Moments table
+                ? MaskedProduct.of(table, groups)
+                        .map(product -> List.<Fragment>of(product.callerSide(), product.hostSide()))
+                        .orElse(List.of())
+                : List.of();
     }
 
     /** Each with whether it is only a premise. */

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -23,7 +22,9 @@ import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
@@ -117,7 +118,7 @@ final class Attempts {
             long term,
             AttemptId attempt,
             AnalystId analyst,
-            Lineage subject,
+            JobScript script,
             Set<DatasetName> datasets,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
@@ -131,7 +132,7 @@ final class Attempts {
         if (lease == null && leases.size() >= MAX_ATTEMPTS) {
             return new Busy<>();
         }
-        if (lease != null && !lease.isOf(analyst, subject, resumed)) {
+        if (lease != null && !lease.isOf(analyst, script, resumed)) {
             return new Refused<>(Refusal.MALFORMED);
         }
 
@@ -142,13 +143,14 @@ final class Attempts {
             return new Refused<>(Refusal.VERSION_GONE);
         }
         Snapshot snapshot = pin.get().snapshot();
-        if (!admits(analyst, subject, datasets, snapshot)) {
+        Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot);
+        if (objection.isPresent()) {
             pin.get().close();
-            return new Refused<>(Refusal.NOT_ADMITTED);
+            return new Refused<>(objection.get());
         }
         Lease opened = lease == null
-                ? new Lease(analyst, Optional.of(subject), pin.get(), memory.lastVerdicts)
-                : lease.handOver(pin.get(), Optional.of(subject));
+                ? new Lease(analyst, script, pin.get(), memory.lastVerdicts)
+                : lease.handOver(pin.get(), script);
         Optional.ofNullable(lastStepsOfEnded.remove(attempt)).ifPresent(step -> opened.noteStep(step, List.of()));
         opened.serveUnder(policy.approvals());
         leases.put(attempt, opened);
@@ -164,11 +166,15 @@ final class Attempts {
         return new Granted<>(opened, snapshot);
     }
 
-    private boolean admits(AnalystId analyst, Lineage subject, Set<DatasetName> datasets, Snapshot snapshot) {
+    private Optional<Refusal> objectionTo(
+            AnalystId analyst, JobScript script, Set<DatasetName> datasets, Snapshot snapshot) {
         SitePolicy terms = policy.current();
         return terms.admits(analyst)
-                && policy.approvals().admit(subject)
-                && datasets.stream().filter(snapshot.tables()::containsKey).allMatch(terms::admits);
+                        && datasets.stream()
+                                .filter(snapshot.tables()::containsKey)
+                                .allMatch(terms::admits)
+                ? script.under(policy.approvals(), snapshot.holdings()).objection()
+                : Optional.of(Refusal.NOT_ADMITTED);
     }
 
     /** Whether a step that was turned away must still wait. Empty if the asker no longer leads. */
@@ -182,7 +188,7 @@ final class Attempts {
      * @param leastThreshold binds the step if it is above the policy's
      */
     synchronized Outcome<Running> step(
-            long term, Purpose purpose, Optional<Lineage> subject, DecodedWork request, int leastThreshold) {
+            long term, Purpose purpose, JobScript script, DecodedWork request, int leastThreshold) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -200,7 +206,7 @@ final class Attempts {
         Lease lease = leases.computeIfAbsent(
                 attempt,
                 _ -> store.pin(purpose.version())
-                        .map(pin -> new Lease(purpose.analyst(), subject, pin, memory.lastVerdicts))
+                        .map(pin -> new Lease(purpose.analyst(), script, pin, memory.lastVerdicts))
                         .orElse(null));
         if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
             return new Refused<>(Refusal.VERSION_GONE);
@@ -211,7 +217,7 @@ final class Attempts {
         Permit permit = new Permit(
                 policy,
                 lease.analyst(),
-                lease.subject(),
+                lease.script(),
                 lease.snapshot(),
                 lease.reading(request.datasets()),
                 Math.max(terms.threshold(), leastThreshold),
@@ -308,7 +314,7 @@ final class Attempts {
         if (fence.raise(term)) {
             LOG.info("Following the leader of term {}, for which {} attempts stay pinned", term, leases.size());
             leases.replaceAll((_, lease) ->
-                    lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.subject()));
+                    lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.script()));
             // Values are named by their lineage, so those that the new leader recalls cannot be stale.
             leases.keySet().forEach(evaluator::supersedeSteps);
         }
@@ -342,14 +348,19 @@ final class Attempts {
         CompletableFuture<List<Verdict>> verdicts;
         try {
             lease.serveUnder(question.approvals());
-            ScreenedWork screening = ScreenedWork.of(request.work(), question.approvals(), lease.subject());
-            verdicts = screening.completed(evaluator.evaluate(
-                    attempt,
-                    lease.analyst(),
-                    reading.snapshot(),
-                    question.threshold(),
-                    screening.admitted(),
-                    request.planBytes()));
+            Screen screen = lease.script()
+                    .under(question.approvals(), reading.snapshot().holdings());
+            ScreenedWork screening =
+                    ScreenedWork.of(request.work(), screen, lease.script().unpassed(screen));
+            verdicts = screening.completed(
+                    evaluator.evaluate(
+                            attempt,
+                            lease.analyst(),
+                            reading.snapshot(),
+                            question.threshold(),
+                            screening.admitted(),
+                            request.planBytes()),
+                    () -> lease.script().passed(screen));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }

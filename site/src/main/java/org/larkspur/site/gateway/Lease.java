@@ -13,6 +13,7 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.site.boundary.ScriptPolicy;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.Approvals;
+import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Snapshot;
 
@@ -24,7 +25,7 @@ final class Lease {
     private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {}
 
     private final AnalystId analyst;
-    private final Optional<Lineage> subject;
+    private final JobScript script;
     private final Pin pin;
     private final Quota memory;
     private Optional<Evaluation> last = Optional.empty();
@@ -37,9 +38,8 @@ final class Lease {
 
     private volatile boolean ended;
 
-    /** @param subject names the script and its arguments. Without one, nothing is approved */
-    Lease(AnalystId analyst, Optional<Lineage> subject, Pin pin, Quota memory) {
-        this.subject = subject;
+    Lease(AnalystId analyst, JobScript script, Pin pin, Quota memory) {
+        this.script = script;
         this.analyst = analyst;
         this.pin = pin;
         this.memory = memory;
@@ -50,8 +50,8 @@ final class Lease {
      *
      * @param samePin on this lease's version
      */
-    Lease handOver(Pin samePin, Optional<Lineage> knownSubject) {
-        Lease next = new Lease(analyst, knownSubject, samePin, memory);
+    Lease handOver(Pin samePin, JobScript knownScript) {
+        Lease next = new Lease(analyst, knownScript, samePin, memory);
         next.read.addAll(read);
         next.renewedAt = renewedAt;
         next.nextStep = nextStep;
@@ -67,14 +67,14 @@ final class Lease {
     }
 
     /** Whether a request to open the attempt again agrees with all that this lease knows of it. */
-    boolean isOf(AnalystId asker, Lineage script, Optional<DataVersion> version) {
+    boolean isOf(AnalystId asker, JobScript named, Optional<DataVersion> version) {
         return analyst.equals(asker)
-                && subject.map(script::equals).orElse(true)
+                && script.mayBe(named)
                 && version.map(snapshot().version()::equals).orElse(true);
     }
 
-    Optional<Lineage> subject() {
-        return subject;
+    JobScript script() {
+        return script;
     }
 
     /** What was computed or kept while any script was admitted may still be in later answers, so that mark stays. */

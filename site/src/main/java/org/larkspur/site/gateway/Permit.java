@@ -4,14 +4,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.policy.Approvals;
+import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -27,7 +28,7 @@ import org.larkspur.site.store.Table;
 record Permit(
         PolicyFile policy,
         AnalystId analyst,
-        Optional<Lineage> subject,
+        JobScript script,
         Snapshot snapshot,
         Set<DatasetName> datasets,
         int threshold,
@@ -36,7 +37,7 @@ record Permit(
     /** Why the policy of this moment refuses the whole step, if it does. */
     Optional<Refusal> objection() {
         SitePolicy terms = policy.current();
-        if (!terms.admits(analyst) || !subject.map(policy.approvals()::admit).orElse(!terms.needsApprovals())) {
+        if (!terms.admits(analyst)) {
             return Optional.of(Refusal.NOT_ADMITTED);
         }
         for (DatasetName dataset : datasets) {
@@ -47,7 +48,16 @@ record Permit(
                 return objection;
             }
         }
-        return Optional.empty();
+        return screenUnder(policy.approvals()).objection();
+    }
+
+    private Screen screenUnder(Approvals now) {
+        return script.under(now, snapshot.holdings());
+    }
+
+    /** Whether these approvals came during the step, and want the rows looked at before anything leaves. */
+    boolean needsProbesUnder(Approvals now) {
+        return !now.equals(approvals) && !screenUnder(now).probes().isEmpty();
     }
 
     /** Whether the step's verdicts were reached under a threshold that has since been raised. */
@@ -65,7 +75,8 @@ record Permit(
         if (now.equals(approvals)) {
             return verdicts;
         }
-        List<Optional<Verdict>> objections = ScreenedWork.of(work, now, subject).objections();
+        List<Optional<Verdict>> objections =
+                ScreenedWork.of(work, screenUnder(now), List.of()).objections();
         return IntStream.range(0, verdicts.size())
                 .mapToObj(i -> objections.get(i).orElse(verdicts.get(i)))
                 .toList();

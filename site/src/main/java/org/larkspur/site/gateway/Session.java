@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.ArgumentCodec;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.OlderAnnouncements;
@@ -25,6 +26,7 @@ import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,13 +172,14 @@ final class Session {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
-        OpenedScript script = new OpenedScript(subjectOf(open), open.getScript());
+        Map<String, Object> args = ArgumentCodec.decode(open.getArgsMap());
+        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript());
         refusals.granted(
                         attempts.open(
                                 open.getTerm(),
                                 stamp.attempt(),
                                 purpose.analyst(),
-                                script.subject().lineage(),
+                                JobScript.of(script.subject().scriptSha256(), args),
                                 datasets,
                                 resumed),
                         purpose)
@@ -188,20 +191,6 @@ final class Session {
                                 grant.lease().policy()),
                         script,
                         grant.lease()));
-    }
-
-    private static Subject subjectOf(Wire.Open open) {
-        Map<String, Object> args = new HashMap<>();
-        open.getArgsMap()
-                .forEach((name, value) -> args.put(
-                        name,
-                        switch (value.getKindCase()) {
-                            case INTEGER -> value.getInteger();
-                            case REAL -> value.getReal();
-                            case TRUTH -> value.getTruth();
-                            case TEXT, KIND_NOT_SET -> value.getText();
-                        }));
-        return Subject.of(open.getScript(), args);
     }
 
     private synchronized void opened(Purpose purpose, OpenedScript script, Lease lease) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -13,10 +12,12 @@ import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.ArgumentCodec;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.WorkDecoder;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.policy.Approvals;
+import org.larkspur.site.policy.JobScript;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,7 +85,7 @@ final class Steps {
                             attempts.step(
                                     step.getTerm(),
                                     purpose,
-                                    subjectOf(step),
+                                    scriptOf(step),
                                     decoded.get(),
                                     step.getDeal().getThreshold()),
                             purpose)
@@ -97,7 +98,7 @@ final class Steps {
     private void evaluate(Wire.Step step, Purpose purpose, DecodedWork work) {
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
-        refusals.granted(attempts.step(step.getTerm(), purpose, subjectOf(step), work, 0), purpose)
+        refusals.granted(attempts.step(step.getTerm(), purpose, scriptOf(step), work, 0), purpose)
                 .ifPresent(grant -> grant.value()
                         .verdicts()
                         .thenAccept(verdicts -> {
@@ -119,8 +120,13 @@ final class Steps {
                         }));
     }
 
-    private static Optional<Lineage> subjectOf(Wire.Step step) {
-        return step.hasSubject() ? Optional.of(Identifiers.decode(step.getSubject())) : Optional.empty();
+    private static JobScript scriptOf(Wire.Step step) {
+        return step.hasCall()
+                ? JobScript.of(
+                        step.getCall().getScriptSha256(),
+                        ArgumentCodec.decode(step.getCall().getArgsMap()))
+                : JobScript.knownBy(
+                        step.hasSubject() ? Optional.of(Identifiers.decode(step.getSubject())) : Optional.empty());
     }
 
     private Optional<DecodedWork> decode(Wire.Step step, boolean barred) {
@@ -152,6 +158,7 @@ final class Steps {
         } else if (objection.isPresent()) {
             refusals.refuse(purpose, objection.get());
         } else if (permit.isOutdated()
+                || permit.needsProbesUnder(approvals)
                 || (verdicts.stream().anyMatch(OutgoingMessage::isBulky) && !outbox.hasRoomFor(verdicts))) {
             outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {

@@ -1,6 +1,8 @@
 package org.larkspur.site.policy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,61 +11,96 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.approval.Approval;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.library.Procedures;
+import org.larkspur.algebra.library.Signature;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.disk.JsonFile;
 
-/** The scripts that a policy admits: all, or those whose approvals it names. */
+/** The scripts that a policy admits: all, or else procedures with lawful arguments, and scripts with approved ones. */
 public final class Approvals {
-    static final Approvals EVERYTHING = new Approvals(true, Map.of());
-    static final Approvals NOTHING = new Approvals(false, Map.of());
+    private static final Map<String, Signature> LIBRARY = Procedures.TEXTS.values().stream()
+            .collect(Collectors.toMap(Sha256::hex, text -> Signature.of(text).orElseThrow()));
 
-    private final boolean everything;
-    private final Map<Lineage, List<ApprovedShapes>> bySubject;
+    private final SitePolicy policy;
+    private final Map<Lineage, List<ApprovedShapes>> bySubject = new HashMap<>();
+    private final Map<String, Signature> procedures = new HashMap<>();
 
-    private Approvals(boolean everything, Map<Lineage, List<ApprovedShapes>> bySubject) {
-        this.everything = everything;
-        this.bySubject = bySubject;
+    /** With none of the scripts that the policy names. */
+    Approvals(SitePolicy policy) {
+        this.policy = policy;
     }
 
-    static Approvals in(List<Path> files) throws IOException {
-        Map<Lineage, List<ApprovedShapes>> bySubject = new HashMap<>();
-        for (Path file : files) {
+    static Approvals of(SitePolicy policy, Path policyFile, LibraryConsent consent) throws IOException {
+        Approvals approvals = new Approvals(policy);
+        for (String entry : policy.needsApprovals() ? policy.scripts() : Set.<String>of()) {
+            if (LibraryConsent.concerns(entry)) {
+                approvals.procedures.putAll(consent.covers(entry) ? LIBRARY : Map.of());
+            } else {
+                approvals.add(policyFile.resolveSibling(entry));
+            }
+        }
+        return approvals;
+    }
+
+    /** A procedure's own text, or what {@code approve} wrote. */
+    private void add(Path file) throws IOException {
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        Optional<Signature> signature;
+        try {
+            signature = Signature.of(text);
+        } catch (LarkspurException e) {
+            throw new IOException("in " + file + ", " + e.getMessage(), e);
+        }
+        if (signature.isPresent()) {
+            procedures.put(Sha256.hex(text), signature.get());
+        } else if (file.toString().endsWith(".dml") && !text.startsWith("{")) {
+            throw new IOException(
+                    file + " lacks the line '#@ data: dataset'. Declare its arguments, or use 'larkspur approve'");
+        } else {
             Approval approval = JsonFile.read(file, Approval.class);
             bySubject
                     .computeIfAbsent(approval.subject().lineage(), _ -> new ArrayList<>())
                     .add(new ApprovedShapes(approval));
         }
-        return new Approvals(false, bySubject);
     }
 
     public boolean admitEverything() {
-        return everything;
+        return !policy.needsApprovals();
     }
 
-    /** @param subject the lineage of a script with its arguments */
-    public boolean admit(Lineage subject) {
-        return everything || bySubject.containsKey(subject);
-    }
-
-    /**
-     * @param subject empty if the coordinator has named no script, in which case no approval covers the fragment
-     * @param mustBeOpen steps of the fragment whose broadcast values an approval must leave open
-     * @return nothing if the fragment may run
-     */
-    public Optional<Verdict> objectionTo(Optional<Lineage> subject, Fragment fragment, Set<RowExpr> mustBeOpen) {
-        if (everything) {
-            return Optional.empty();
+    Screen screen(Optional<Lineage> subject, Optional<JobScript.Call> call, List<Holding> holdings) {
+        List<ApprovedShapes> approved = subject.map(bySubject::get).orElse(List.of());
+        String script = call.map(JobScript.Call::scriptSha256).orElse("");
+        if (admitEverything()) {
+            return (_, _) -> Optional.empty();
+        } else if (!approved.isEmpty()) {
+            return (fragment, mustBeOpen) -> objectionTo(approved, fragment, mustBeOpen);
+        } else if (procedures.containsKey(script)) {
+            List<Holding> admitted = holdings.stream()
+                    .filter(holding -> policy.admits(holding.dataset()))
+                    .toList();
+            return ArgumentRules.screen(
+                    procedures.get(script), call.orElseThrow().args(), policy, admitted);
         }
+        return new Screen.Shut(LIBRARY.containsKey(script) ? Refusal.UNAPPROVED_LIBRARY : Refusal.NOT_ADMITTED);
+    }
+
+    private static Optional<Verdict> objectionTo(
+            List<ApprovedShapes> approved, Fragment fragment, Set<RowExpr> mustBeOpen) {
         // Every approval of the script sees the fragment, since each must remember the values that it keeps.
-        ApprovedShapes.Fit best = subject.map(bySubject::get).orElse(List.of()).stream()
+        ApprovedShapes.Fit best = approved.stream()
                 .map(shapes -> shapes.fit(fragment, mustBeOpen))
                 .max(Comparator.naturalOrder())
-                .orElse(ApprovedShapes.Fit.NONE);
+                .orElseThrow();
         return switch (best) {
             case APPROVED -> Optional.empty();
             case UNKNOWN -> Optional.of(new Verdict.Forgotten());

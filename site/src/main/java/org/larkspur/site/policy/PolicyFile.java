@@ -5,7 +5,6 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.larkspur.protocol.disk.FileStamp;
-import org.larkspur.protocol.disk.JsonFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +16,7 @@ public final class PolicyFile {
     private static final Logger LOG = LoggerFactory.getLogger(PolicyFile.class);
 
     private final Path file;
+    private final LibraryConsent consent;
     private volatile Reading last;
 
     private record Reading(
@@ -28,7 +28,12 @@ public final class PolicyFile {
 
     /** @throws IOException if the file is broken from the start, which is better told at once */
     public PolicyFile(Path file) throws IOException {
+        this(file, new LibraryConsent(Optional.empty()));
+    }
+
+    public PolicyFile(Path file, LibraryConsent consent) throws IOException {
         this.file = file;
+        this.consent = consent;
         this.last = read(FileStamp.of(file));
     }
 
@@ -55,9 +60,12 @@ public final class PolicyFile {
     }
 
     private Reading read(Optional<FileStamp> stamp) throws IOException {
-        SitePolicy policy = JsonFile.read(file, SitePolicy.class);
+        SitePolicy policy = SitePolicy.read(file);
+        if (consent.isNeededFor(policy)) {
+            LOG.warn("In {}, {}", file, LibraryConsent.NEEDED_WARNING);
+        }
         try {
-            return new Reading(stamp, policy, policy.approvalsBeside(file), Optional.empty());
+            return new Reading(stamp, policy, Approvals.of(policy, file, consent), Optional.empty());
         } catch (InvalidPathException e) {
             throw new IOException("\"scripts\" has a name that no file can have", e);
         }
@@ -71,8 +79,12 @@ public final class PolicyFile {
                 LOG.info("The policy has changed");
                 warnIfOpen();
             } catch (IOException e) {
-                Reading closed =
-                        new Reading(stamp, last.policy().closed(), Approvals.NOTHING, Optional.of(e.toString()));
+                SitePolicy nobody = last.policy().closed();
+                Reading closed = new Reading(
+                        stamp,
+                        nobody,
+                        last.failure().isPresent() ? last.approvals() : new Approvals(nobody),
+                        Optional.of(e.toString()));
                 if (!closed.equals(last)) {
                     LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());
                 }

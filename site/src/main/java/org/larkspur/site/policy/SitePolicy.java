@@ -1,15 +1,22 @@
 package org.larkspur.site.policy;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Dates;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.library.Formula;
 import org.larkspur.protocol.disk.JsonFile;
 
 /**
@@ -21,18 +28,30 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param scripts the files of the approvals of those that may run, relative to the policy's, or {@code "*"} for all
  * @param maskedJoinsWith the sites that may be sent masked rows, or {@code "*"} for all. Naming one gains products of
  *     the two sites' columns, which are otherwise refused. There are usually none, because masked rows are not
- *     aggregates, and approvals do not cover them. On 2.1 million rows the first such job took 114 s and 12.2 GB on one
- *     link. Name a site only if every admitted analyst may be trusted with rows, and the coordinator not to collude.
+ *     aggregates. On 2.1 million rows the first such job took 114 s and 12.2 GB on one
+ *     link. Name a site only if the coordinator can be trusted not to collude with it.
  *     See journal/0005 and journal/0064
+ * @param segments by dataset and column, where a procedure's cohort may be cut: at numbers or dates, or else by levels
+ * @param foldSeeds those of the folds by which it may be cut
+ * @param derived by dataset, formulas that a procedure may take as columns, besides the usual ones
+ * @param weights by dataset, formulas that a procedure may take as a weight or an offset
  */
 public record SitePolicy(
-        int threshold, Set<String> analysts, Set<String> datasets, Set<String> scripts, Set<String> maskedJoinsWith) {
+        int threshold,
+        Set<String> analysts,
+        Set<String> datasets,
+        Set<String> scripts,
+        Set<String> maskedJoinsWith,
+        Map<String, Map<String, List<String>>> segments,
+        Set<Long> foldSeeds,
+        Map<String, List<String>> derived,
+        Map<String, List<String>> weights) {
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
 
     /** What the owner of a site that needs no approvals is told. */
     public static final String ANY_SCRIPT_WARNING =
-            "\"scripts\" has \"*\", which admits any script, so analysts can read this site's rows. Name approvals instead: see 'larkspur approve'";
+            "\"scripts\" has \"*\", which admits any script, so analysts can read this site's rows. Name \"library\" and approvals instead: see 'larkspur library' and 'larkspur approve'";
 
     private static final String ALL = "*";
 
@@ -43,13 +62,50 @@ public record SitePolicy(
         if (threshold < LEAST_THRESHOLD) {
             throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
         }
-        if (!scripts.contains(ALL) && !maskedJoinsWith.isEmpty()) {
-            throw new IllegalArgumentException("approvals do not cover masked exchange, so a policy cannot have both");
-        }
         scripts = Set.copyOf(scripts);
         analysts = Set.copyOf(analysts);
         datasets = Set.copyOf(datasets);
         maskedJoinsWith = Set.copyOf(maskedJoinsWith);
+        foldSeeds = Set.copyOf(foldSeeds);
+        segments.values().forEach(columns -> columns.values().forEach(cuts -> cuts.forEach(SitePolicy::cut)));
+        Stream.of(derived, weights)
+                .flatMap(listed -> listed.values().stream())
+                .flatMap(List::stream)
+                .forEach(Formula::parse);
+    }
+
+    /** With no segments, folds, derived columns or weights. */
+    public SitePolicy(
+            int threshold,
+            Set<String> analysts,
+            Set<String> datasets,
+            Set<String> scripts,
+            Set<String> maskedJoinsWith) {
+        this(threshold, analysts, datasets, scripts, maskedJoinsWith, Map.of(), Set.of(), Map.of(), Map.of());
+    }
+
+    public static SitePolicy read(Path file) throws IOException {
+        return JsonFile.read(
+                file,
+                SitePolicy.class,
+                Map.of("segments", Map.of(), "fold_seeds", Set.of(), "derived", Map.of(), "weights", Map.of()));
+    }
+
+    /** Empty unless the column is declared. */
+    Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
+        return Optional.ofNullable(
+                        segments.getOrDefault(dataset.name(), Map.of()).get(column))
+                .map(cuts -> cuts.stream().map(SitePolicy::cut).toList());
+    }
+
+    private static double cut(String text) {
+        double days = Dates.parse(text);
+        try {
+            return Double.isNaN(days) ? new BigDecimal(text).doubleValue() : days;
+        } catch (NumberFormatException _) {
+            throw new IllegalArgumentException(
+                    "\"" + text + "\" in \"segments\" is neither a number nor a date. A text column takes []");
+        }
     }
 
     public boolean admits(AnalystId analyst) {
@@ -80,21 +136,29 @@ public record SitePolicy(
 
     /** The same terms, with a threshold of at least so many rows. */
     public SitePolicy raisedTo(int rows) {
-        return rows > threshold ? new SitePolicy(rows, analysts, datasets, scripts, maskedJoinsWith) : this;
+        return rows > threshold
+                ? new SitePolicy(
+                        rows, analysts, datasets, scripts, maskedJoinsWith, segments, foldSeeds, derived, weights)
+                : this;
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
-        return new SitePolicy(threshold, analysts, datasets, scripts, peers);
+        return new SitePolicy(threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights);
+    }
+
+    /** The same terms, for a file in another folder than the one that they were read from. */
+    public SitePolicy movedFrom(Path file) {
+        Set<String> absolute = scripts.stream()
+                .map(entry -> entry.equals(ALL) || LibraryConsent.concerns(entry)
+                        ? entry
+                        : file.toAbsolutePath().resolveSibling(entry).toString())
+                .collect(Collectors.toSet());
+        return new SitePolicy(
+                threshold, analysts, datasets, absolute, maskedJoinsWith, segments, foldSeeds, derived, weights);
     }
 
     public void write(Path file) throws IOException {
         JsonFile.write(file, this);
-    }
-
-    Approvals approvalsBeside(Path policyFile) throws IOException {
-        return needsApprovals()
-                ? Approvals.in(scripts.stream().map(policyFile::resolveSibling).toList())
-                : Approvals.EVERYTHING;
     }
 
     /** The same threshold, with nobody admitted. */

@@ -1,6 +1,8 @@
 package org.larkspur.site.store;
 
+import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -19,5 +21,9 @@ public record Snapshot(DataVersion version, Map<DatasetName, Table> tables, Map<
     /** For rows that are never split into folds. */
     public Snapshot(DataVersion version, Map<DatasetName, Table> tables) {
         this(version, tables, Map.of());
+    }
+
+    public List<Holding> holdings() {
+        return tables.values().stream().map(Table::holding).toList();
     }
 }

@@ -57,7 +57,10 @@ class PolicyFileTest {
         JsonFile.write(folder.resolve("late.json"), new Approval(script, List.of(), List.of()));
 
         assertThat(policy.current().admits(ADA)).isTrue();
-        assertThat(policy.approvals().admit(script.lineage())).isTrue();
+        assertThat(JobScript.of(script.scriptSha256(), Map.of())
+                        .under(policy.approvals(), List.of())
+                        .objection())
+                .isEmpty();
     }
 
     @ParameterizedTest

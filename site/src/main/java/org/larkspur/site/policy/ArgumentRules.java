@@ -1,0 +1,179 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.library.Formula;
+import org.larkspur.algebra.library.Model;
+import org.larkspur.algebra.library.Namespace;
+import org.larkspur.algebra.library.Parameter;
+import org.larkspur.algebra.library.Signature;
+import org.larkspur.algebra.library.Variable;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * Judges the arguments of one call of a procedure, so that no number of the analyst's choosing meets the rows. What concerns
+ * only other sites' datasets is left to them, and opens nothing here.
+ */
+final class ArgumentRules {
+    private static final Formula ONE = new Formula.Literal(1);
+
+    private final SitePolicy policy;
+    private final List<Holding> holdings;
+    private final Map<String, Schema> schemas = new HashMap<>();
+    private final Namespace names;
+    private final Segments segments;
+    private final List<RowExpr> columns = new ArrayList<>();
+    private final Set<RowExpr> conditions = new HashSet<>();
+    private final Set<RowExpr> cohort = new HashSet<>();
+    private final Set<Probe> probes = new LinkedHashSet<>();
+
+    private ArgumentRules(SitePolicy policy, List<Holding> holdings, String data) {
+        this.policy = policy;
+        this.holdings = holdings;
+        holdings.forEach(holding -> schemas.put(holding.dataset().name(), holding.schema()));
+        this.names = namesIn(data);
+        this.segments = new Segments(policy, names, true);
+    }
+
+    static Screen screen(Signature signature, Map<String, Object> args, SitePolicy policy, List<Holding> holdings) {
+        ArgumentRules rules = new ArgumentRules(policy, holdings, String.valueOf(args.get(Signature.DATA)));
+        try {
+            signature.match(args).forEach(rules::judge);
+            rules.segments.probe().ifPresent(rules.probes::add);
+        } catch (Denial denial) {
+            return new Screen.Shut(denial.refusal);
+        } catch (LarkspurException _) {
+            return new Screen.Shut(Refusal.UNFIT_ARGUMENT);
+        }
+        return new ProcedureShapes(signature, rules.columns, rules.conditions, rules.cohort, List.copyOf(rules.probes));
+    }
+
+    private void judge(Parameter parameter, Object value) {
+        switch (parameter.type()) {
+            case COHORT -> cohort.addAll(conditionsIn(value));
+            case CONDITION, FOLDS -> conditionsIn(value);
+            case COLUMNS, COLUMN ->
+                parameter.formulas(value).stream().filter(names::concerns).forEach(this::column);
+            case WEIGHT ->
+                parameter.formulas(value).stream().filter(names::concerns).forEach(this::weight);
+            case MODEL_OF -> model(Model.parse(value.toString()));
+            case PENALTIES, ROUND_NUMBER -> Denial.unless(Parameter.isRound(value), Refusal.NOT_ROUND);
+            case FREE_NUMBERS -> throw new Denial(Refusal.TYPED_IN);
+            case DATASET, PENALTY, NUMBERS, NUMBER, INTEGER, FLAG, ONE_OF -> {}
+        }
+    }
+
+    private List<RowExpr> conditionsIn(Object value) {
+        List<RowExpr> own = new ArrayList<>();
+        Formula.parse(value.toString()).conjuncts().filter(names::concerns).forEach(condition -> {
+            own.add(names.one(condition).recipe());
+            Denial.unless(segments.cutBy(condition), Refusal.UNDECLARED_COHORT);
+        });
+        conditions.addAll(own);
+        return own;
+    }
+
+    private void column(Formula formula) {
+        for (Variable variable : names.all(formula)) {
+            Denial.unless(variable.isStored() || isDerivable(formula), Refusal.UNDECLARED_COLUMN);
+            columns.add(variable.recipe());
+        }
+    }
+
+    /** As a third factor in every product, a weight would be summed over the few rows that two groups share. */
+    private void weight(Formula formula) {
+        Denial.unless(isListed(formula, policy.weights()), Refusal.UNDECLARED_WEIGHT);
+        columns.add(names.one(formula).recipe());
+    }
+
+    /** A model that was fitted without this site's rows could have been made to order on other members' own. */
+    private void model(Model model) {
+        Model.Origin origin = model.origin().orElseThrow(() -> new Denial(Refusal.TYPED_IN));
+        Denial.unless(
+                holdings.stream()
+                        .allMatch(own -> origin.sites().contains(own.site().name())),
+                Refusal.TYPED_IN);
+        Denial.unless(origin.round(), Refusal.NOT_ROUND);
+    }
+
+    /** None of these equals another, or a stored column, on all rows but a few. A clip or an absolute value may. */
+    private boolean isDerivable(Formula formula) {
+        if (isListed(formula, policy.derived())) {
+            return true;
+        }
+        return formula instanceof Formula.Call call
+                && switch (call.function()) {
+                    case "finite" -> isDerivable(call.operand(0));
+                    case "is.nan" -> call.operand(0) instanceof Formula.Name;
+                    case "sqrt" -> isNumber(call.operand(0));
+                    case "log" -> isNumber(call.operand(0)) || isNumberPlusOne(call.operand(0));
+                    case "^" -> isNumber(call.operand(0)) && call.operand(1).equals(new Formula.Literal(2));
+                    case "/" -> isNumber(call.operand(0)) && isDivisor(call.operand(1));
+                    default -> isFlag(call);
+                };
+    }
+
+    private boolean isNumber(Formula formula) {
+        return formula instanceof Formula.Name && names.one(formula).column().kind() == Column.Kind.NUMBER;
+    }
+
+    private boolean isNumberPlusOne(Formula formula) {
+        return formula instanceof Formula.Call sum
+                && sum.isCallOf("+")
+                && sum.operands().contains(ONE)
+                && sum.operands().stream().anyMatch(this::isNumber);
+    }
+
+    /** Over a column that is nearly constant, a ratio differs from its numerator in a few rows. The gate sums no such column. */
+    private boolean isDivisor(Formula formula) {
+        RowExpr divisor = names.one(formula).recipe();
+        RowExpr filled = divisor.map(UnaryOp.IS_NAN).choose(RowExpr.constant(0), divisor);
+        divisor.datasets()
+                .forEach(dataset -> probes.add(
+                        new Probe(new Fragment.Sums(Cohort.allOf(dataset), filled), 0, Refusal.FEW_ROWS_DIFFER)));
+        return isNumber(formula);
+    }
+
+    private boolean isFlag(Formula test) {
+        Segments own = new Segments(policy, names, false);
+        boolean admitted = names.one(test).recipe().op().isLogical() && own.cutBy(test) && own.columns() == 1;
+        if (admitted) {
+            own.probe().ifPresent(probes::add);
+        }
+        return admitted;
+    }
+
+    private boolean isListed(Formula formula, Map<String, List<String>> byDataset) {
+        RowExpr recipe = names.one(formula).recipe();
+        return recipe.datasets().stream()
+                .anyMatch(dataset -> byDataset.getOrDefault(dataset.name(), List.of()).stream()
+                        .anyMatch(listed -> means(dataset.name(), listed, recipe)));
+    }
+
+    /** A listed formula may name a column that this version lacks. */
+    private boolean means(String dataset, String listed, RowExpr recipe) {
+        try {
+            return namesIn(dataset).one(Formula.parse(listed)).recipe().equals(recipe);
+        } catch (LarkspurException _) {
+            return false;
+        }
+    }
+
+    private Namespace namesIn(String dataset) {
+        return new Namespace(dataset, name -> Optional.ofNullable(schemas.get(name)));
+    }
+}

@@ -1,0 +1,58 @@
+package org.larkspur.site.policy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.catalog.Holding;
+
+/** The script of one attempt, and what the policy last made of it. */
+public final class JobScript {
+    private final Optional<Lineage> subject;
+    private final Optional<Call> call;
+    private Approvals judgedUnder;
+    private Screen screen;
+    private boolean probed;
+
+    /** A script's hash, and its arguments as they were given. */
+    record Call(String scriptSha256, Map<String, Object> args) {}
+
+    private JobScript(Optional<Lineage> subject, Optional<Call> call) {
+        this.subject = subject;
+        this.call = call;
+    }
+
+    public static JobScript of(String scriptSha256, Map<String, Object> args) {
+        return new JobScript(
+                Optional.of(Subject.ofHash(scriptSha256, args).lineage()), Optional.of(new Call(scriptSha256, args)));
+    }
+
+    /** @param subject the lineage of the script with its arguments. Without one, nothing is approved */
+    public static JobScript knownBy(Optional<Lineage> subject) {
+        return new JobScript(subject, Optional.empty());
+    }
+
+    public boolean mayBe(JobScript other) {
+        return subject.isEmpty() || subject.equals(other.subject);
+    }
+
+    /** @param holdings of the version that the attempt has pinned */
+    public synchronized Screen under(Approvals approvals, List<Holding> holdings) {
+        if (!approvals.equals(judgedUnder)) {
+            screen = approvals.screen(subject, call, holdings);
+            judgedUnder = approvals;
+            probed = false;
+        }
+        return screen;
+    }
+
+    /** Those of the screen's probes that the rows have yet to pass. */
+    public synchronized List<Probe> unpassed(Screen asked) {
+        return probed && asked.equals(screen) ? List.of() : asked.probes();
+    }
+
+    public synchronized void passed(Screen asked) {
+        probed |= asked.equals(screen);
+    }
+}

@@ -1,0 +1,40 @@
+package org.larkspur.site.policy;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Verdict;
+
+/** What one policy lets one job ask. */
+public interface Screen {
+    /**
+     * @param mustBeOpen steps of the fragment whose broadcast values the script must not fix
+     * @return nothing if the fragment may run
+     */
+    Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen);
+
+    /** Why it may ask nothing at all. */
+    default Optional<Refusal> objection() {
+        return Optional.empty();
+    }
+
+    /** The job gets no answer until the rows have passed these. */
+    default List<Probe> probes() {
+        return List.of();
+    }
+
+    record Shut(Refusal refusal) implements Screen {
+        @Override
+        public Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen) {
+            return Optional.of(new Verdict.Refused(refusal));
+        }
+
+        @Override
+        public Optional<Refusal> objection() {
+            return Optional.of(refusal);
+        }
+    }
+}
