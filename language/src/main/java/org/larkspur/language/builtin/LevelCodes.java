@@ -56,6 +56,7 @@ public final class LevelCodes {
         return switch (name) {
             case AS_NUMBERS, "nrow", "ncol", "length", "colnames", "rownames", "levels", "fold" -> List.of();
             case "t", "[", "[<-", "cbind", "rbind", "append", "list", "as.list", "replace" -> List.of();
+            case "siteRows", "atSite", "is.local", "localCohort", "foldCombinations" -> List.of();
             case "is.na", "isNA", "is.nan", "isNaN", "is.infinite", "isInf", "is.element" -> List.of();
             case "write", "print", "toString", "ifRefused", "as.scalar", "castAsScalar" -> List.of();
             case "as.matrix" -> Conversions.unwrapped(call.value("x")) instanceof Items ? call.all() : List.of();
@@ -66,7 +67,7 @@ public final class LevelCodes {
             }
             case "<", "<=", ">", ">=", "min", "max", "pmin", "pmax" -> ranked(call);
             case "ifelse" -> List.of(call.value("test"));
-            case "removeEmpty" -> call.optional("select").stream().toList();
+            case "removeEmpty", "subset" -> call.optional("select").stream().toList();
             case "%*%" -> choosesRows(call) ? List.of() : call.all();
             case "table", "ctable" -> call.all().subList(2, call.all().size());
             case "aggregate" ->

@@ -1,7 +1,9 @@
 package org.larkspur.language.builtin;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -15,9 +17,18 @@ final class LevelSets {
 
     static void defineIn(Library library) {
         library.define("is.element", "el, set", LevelSets::isElement);
+        library.define("is.code", "X, codes", LevelSets::isCode);
     }
 
-    /** Levels that are neighbours in the schema share two comparisons, however many they are. */
+    /** The same for a column of whole numbers, such as a text column's codes. */
+    private static Value isCode(Call call) {
+        double[] codes = call.graph().need(call.central("codes")).values();
+        if (codes.length == 0 || Arrays.stream(codes).anyMatch(code -> code != (int) code)) {
+            throw Errors.script("is.code takes one or more whole numbers", "For levels by name, use is.element.");
+        }
+        return isAny(call, call.value("X"), Arrays.stream(codes).mapToInt(code -> (int) code));
+    }
+
     private static Value isElement(Call call) {
         Value column = Conversions.unwrapped(call.value("el"));
         List<Value> names = call.value("set") instanceof Items items ? items.values() : List.of(call.value("set"));
@@ -28,12 +39,15 @@ final class LevelSets {
                     "is.element takes one text column and a list of some of its levels",
                     "Write is.element(X[, \"home\"], list(\"owner\", \"family\")).");
         }
-        int[] codes = names.stream()
+        IntStream codes = names.stream()
                 .map(name -> call.graph().need(((Text) Conversions.unwrapped(name)).characters()))
-                .mapToInt(level -> Naming.codeOf(column, level))
-                .sorted()
-                .distinct()
-                .toArray();
+                .mapToInt(level -> Naming.codeOf(column, level));
+        return isAny(call, column, codes);
+    }
+
+    /** Levels that are neighbours in the schema share two comparisons, however many they are. */
+    private static Value isAny(Call call, Value column, IntStream wanted) {
+        int[] codes = wanted.sorted().distinct().toArray();
         List<Value> tests = new ArrayList<>();
         int first = 0;
         for (int last = 0; last < codes.length; last++) {

@@ -32,6 +32,8 @@ public final class Library {
         Naming.defineIn(this);
         LevelSets.defineIn(this);
         Resampling.defineIn(this);
+        Sites.defineIn(this);
+        Probes.defineIn(this);
         LoopRanges.defineIn(this);
         Unimplemented.defineIn(this);
     }

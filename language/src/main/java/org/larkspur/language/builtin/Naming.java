@@ -39,6 +39,10 @@ public final class Naming {
                 "rownames",
                 "X",
                 call -> texts(call, Labels.of(call.value("X")).rows().stream().map(Column::name)));
+        library.define("setNames", "X, names", call -> {
+            Central matrix = call.central("X");
+            return new Labels(matrix.labels().rows(), given(call, "names", List.of(), matrix.cols())).on(matrix);
+        });
         library.define("levels", "X", call -> texts(call, levelsOf(call.value("X")).stream()));
     }
 
@@ -57,9 +61,9 @@ public final class Naming {
         Labels first = given.getFirst();
         Labels second = given.get(Math.min(1, given.size() - 1));
         Labels labels = switch (call.name()) {
-            case "[", "[<-", "removeEmpty" -> Labels.of(result);
+            case "[", "[<-", "removeEmpty", "setNames" -> Labels.of(result);
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
-            case "as.matrix", "ifRefused" -> first;
+            case "as.matrix", "ifRefused", "atSite", "localCohort", "subset" -> first;
             case "ifelse" ->
                 !haveSameLevels(operands.subList(1, 3))
                         ? Labels.of(result)
@@ -79,7 +83,7 @@ public final class Naming {
                         .turned();
             case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
-            case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
+            case "order", "rev", "matrix", "outer", "quantile", "fold", "siteRows", "lower.tri", "upper.tri" -> Labels.NONE;
             case String name when name.startsWith("row") -> new Labels(plain(first.rows()), List.of());
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);

@@ -1,14 +1,19 @@
 package org.larkspur.language.machine;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Fork;
 import org.larkspur.language.builtin.Builtin;
@@ -17,6 +22,8 @@ import org.larkspur.language.builtin.Conversions;
 import org.larkspur.language.builtin.LevelCodes;
 import org.larkspur.language.builtin.Naming;
 import org.larkspur.language.operator.Shapes;
+import org.larkspur.language.operator.Slices;
+import org.larkspur.language.operator.Span;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.syntax.Definition;
@@ -33,13 +40,16 @@ import org.larkspur.language.value.Value;
  */
 final class Machine {
     private static final int MAX_CALL_DEPTH = 1000;
+    private static final int MAX_CALLS_SET_ASIDE = 20_000;
     private static final int WORK_OF_AN_ITEM = 10;
 
     private final Program program;
     private final Map<String, Object> args;
     private final Graph graph;
-    private final List<CallFrame> frames;
-    private final List<Value> stack;
+    private final Deque<Coroutine> setAside = new ArrayDeque<>();
+    private Coroutine running;
+    private List<CallFrame> frames;
+    private List<Value> stack;
     private final BranchHistory history;
     private final Map<Instruction[], BitSet> loops;
 
@@ -47,19 +57,19 @@ final class Machine {
         this.program = program;
         this.args = args;
         this.graph = graph;
-        this.frames = new ArrayList<>(List.of(new CallFrame(program.main())));
-        this.stack = new ArrayList<>();
+        resume(new Coroutine(List.of(new CallFrame(program.main())), null, 0));
         this.history = new BranchHistory(program.branches());
         this.loops = new IdentityHashMap<>();
     }
 
+    /** Inside {@code lapply}, the copy has only the running call, and is good only until that returns. */
     Machine(Machine original) {
         program = original.program;
         args = original.args;
         graph = original.graph;
-        frames = new ArrayList<>(original.frames);
+        resume(new Coroutine(original.frames, null, 0));
         frames.replaceAll(CallFrame::copy);
-        stack = new ArrayList<>(original.stack);
+        stack.addAll(original.stack);
         history = new BranchHistory(original.history);
         loops = original.loops;
     }
@@ -125,7 +135,7 @@ final class Machine {
     }
 
     Optional<Boolean> predict(Instruction.Branch branch) {
-        return history.predict(branch);
+        return isInLapply() ? Optional.empty() : history.predict(branch);
     }
 
     private void argument(Instruction.Argument argument) {
@@ -177,18 +187,31 @@ final class Machine {
         if (frames.size() > MAX_CALL_DEPTH) {
             throw Errors.limit("calls are nested more than " + MAX_CALL_DEPTH + " deep", "Use a loop instead.");
         }
+        List<Value> operands = stack.subList(stack.size() - invoke.positions().length, stack.size());
+        if (invoke.forEach()) {
+            if (setAside.size() > MAX_CALLS_SET_ASIDE) {
+                throw Errors.limit(
+                        "more than " + MAX_CALLS_SET_ASIDE + " calls of lapply are under way", "Use a loop instead.");
+            }
+            graph.meter().work(setAside.size());
+            invokeForEach(invoke, new ArrayList<>(operands));
+        } else {
+            frames.add(frameFor(invoke, operands));
+            operands.clear();
+        }
+    }
+
+    private CallFrame frameFor(Instruction.Invoke invoke, List<Value> operands) {
         int[] positions = invoke.positions();
-        int first = stack.size() - positions.length;
-        boolean scalar = positions.length > 0 && stack.get(first) instanceof Central central && central.isScalar();
+        boolean scalar = positions.length > 0 && operands.getFirst() instanceof Central central && central.isScalar();
         CallFrame callee = new CallFrame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()));
         graph.meter().work(callee.slots.length);
         for (int i = 0; i < positions.length; i++) {
             Definition.Parameter declared =
                     callee.routine.definition().parameters().get(positions[i]);
-            callee.slots[positions[i]] = Conversions.conform(graph, stack.get(first + i), declared);
+            callee.slots[positions[i]] = Conversions.conform(graph, operands.get(i), declared);
         }
-        drop(positions.length);
-        frames.add(callee);
+        return callee;
     }
 
     private void leave(CallFrame callee) {
@@ -199,9 +222,97 @@ final class Machine {
                     callee.routine.definition().results().get(i);
             results[i] = Conversions.conform(graph, callee.get(callee.routine.resultSlots()[i]), declared);
         }
+        if (isInLapply() && running.ownFrames().size() == 1) {
+            handBack(results[0]);
+            return;
+        }
         Collections.addAll(stack, results);
         frames.removeLast();
         caller.position++;
+    }
+
+    /** Sets up a call for each item of the first operand, or for each of its rows, and turns to the first. */
+    private void invokeForEach(Instruction.Invoke invoke, List<Value> operands) {
+        List<Coroutine> calls = new ArrayList<>();
+        for (Value item : itemsOf(operands.getFirst())) {
+            operands.set(0, item);
+            calls.add(new Coroutine(frames, running, calls.size()));
+            calls.getLast().frames.add(frameFor(invoke, operands));
+        }
+        drop(operands.size());
+        running.results = new Value[calls.size()];
+        running.openCalls = calls.size();
+        if (calls.isEmpty()) {
+            endLapply(running, Items.of(List.of()));
+            return;
+        }
+        setAside.addLast(running);
+        calls.reversed().forEach(setAside::addFirst);
+        resume(setAside.removeFirst());
+    }
+
+    private List<Value> itemsOf(Value collection) {
+        if (collection instanceof Items list) {
+            return list.values();
+        }
+        Central matrix = Shapes.central(graph, collection, "lapply");
+        return Items.of(IntStream.rangeClosed(1, Math.min(matrix.rows(), Items.MAX_TOTAL + 1))
+                        .mapToObj(Central::integer)
+                        .map(row -> Slices.read(graph, matrix, new Span.Between(row, row), new Span.All()))
+                        .toList())
+                .values();
+    }
+
+    private void handBack(Value result) {
+        Coroutine parent = running.parent;
+        parent.results[running.place] = result;
+        if (parent.openCalls == 1) {
+            endLapply(parent, Items.of(List.of(parent.results)));
+        }
+        parent.openCalls--;
+        // If none can run, one that waits is blocked again at once.
+        resume(takeAside(Coroutine::canRun)
+                .or(() -> takeAside(other -> other.openCalls == 0))
+                .orElseThrow());
+    }
+
+    private static void endLapply(Coroutine caller, Items results) {
+        caller.stack.add(results);
+        caller.results = new Value[0];
+        caller.frames.getLast().position++;
+    }
+
+    boolean isInLapply() {
+        return running.parent != null;
+    }
+
+    /** Sets the running call aside until the value is known, if another can run meanwhile. */
+    boolean turnToAnother(Lazy<?> awaited) {
+        Optional<Coroutine> other = takeAside(Coroutine::canRun);
+        other.ifPresent(next -> {
+            running.awaited = awaited;
+            setAside.addLast(running);
+            resume(next);
+        });
+        return other.isPresent();
+    }
+
+    private Optional<Coroutine> takeAside(Predicate<Coroutine> wanted) {
+        for (Iterator<Coroutine> all = setAside.iterator(); all.hasNext(); ) {
+            Coroutine next = all.next();
+            if (wanted.test(next)) {
+                all.remove();
+                return Optional.of(next);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void resume(Coroutine next) {
+        running = next;
+        frames = next.frames;
+        stack = next.stack;
+        next.awaited = null;
     }
 
     private void drop(int count) {
@@ -212,12 +323,13 @@ final class Machine {
 
     /** Names the nodes of all that the script may still use. */
     void visitLive(Consumer<Lazy<?>> visitor) {
-        frames.forEach(frame -> frame.visitLive(visitor));
-        stack.forEach(value -> value.visit(visitor));
+        running.visitLive(visitor);
+        setAside.forEach(other -> other.visitLive(visitor));
     }
 
     void visitUsed(Consumer<Lazy<?>> visitor) {
-        frames.forEach(frame -> frame.visitUsed(visitor));
+        running.visitUsed(visitor);
+        setAside.forEach(other -> other.visitUsed(visitor));
     }
 
     int depth() {

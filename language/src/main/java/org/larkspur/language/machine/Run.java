@@ -108,7 +108,10 @@ sealed class Run implements Execution permits RehearsedRun {
             boolean pending = sweep().finish();
             settleGuesses();
             if (!atBackEdge || !pending || graph.backlog().allowsIteration()) {
-                run();
+                do {
+                    run();
+                } while (graph.backlog().allowsAnotherCall()
+                        && awaited.filter(machine::turnToAnother).isPresent());
             }
             GraphWalk sweep = sweep();
             if (sweep.finish()) {
@@ -173,6 +176,7 @@ sealed class Run implements Execution permits RehearsedRun {
                     graph.backlog().startIteration();
                 }
                 atBackEdge = machine.next() instanceof Instruction.Repeat loop
+                        && !machine.isInLapply()
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 graph.at(machine.line());
                 graph.ranges()

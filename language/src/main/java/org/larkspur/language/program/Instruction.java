@@ -28,8 +28,9 @@ public sealed interface Instruction {
      *
      * @param forScalars the routine to call instead when the first operand is a scalar
      * @param positions which parameter each operand is
+     * @param forEach whether this is {@code lapply}, which makes a call for each item of the first operand
      */
-    record Invoke(int routine, int forScalars, int[] positions, int results, boolean inLoop, boolean inParfor)
+    record Invoke(int routine, int forScalars, int[] positions, int results, boolean inLoop, boolean inParfor, boolean forEach)
             implements Instruction {}
 
     /** Ends the routine. Its results are in their variables. */

@@ -1,5 +1,6 @@
 package org.larkspur.language.program;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,8 @@ import org.larkspur.language.value.Value;
 
 /** Compiles one function, or the main body. */
 final class RoutineCompiler {
+    private static final String LAPPLY = "lapply";
+
     private final Scope scope;
     private final RoutineBuilder builder = new RoutineBuilder();
     private Optional<Instruction.Loop> innermostWhile = Optional.empty();
@@ -183,15 +186,33 @@ final class RoutineCompiler {
         builder.emit(new Instruction.Argument(argument.name(), true), call.line());
     }
 
-    private void call(Expr.Application call, int wanted) {
+    private void call(Expr.Application written, int wanted) {
+        boolean forEach = written.function().equals(LAPPLY) && scope.find(LAPPLY).isEmpty();
+        Expr.Application call = forEach ? callOfLapply(written, wanted) : written;
         for (Expr.Operand operand : call.operands()) {
             expression(operand.value());
         }
         Optional<Scope.Callee> callee = scope.find(call.function());
-        builder.emit(callee.isPresent() ? invoke(call, callee.get(), wanted) : apply(call, wanted), call.line());
+        builder.emit(callee.isPresent() ? invoke(call, callee.get(), wanted, forEach) : apply(call, wanted), call.line());
     }
 
-    private Instruction invoke(Expr.Application call, Scope.Callee callee, int wanted) {
+    /** {@code lapply(X, "f", a)} has the operands of {@code f(X, a)}. */
+    private Expr.Application callOfLapply(Expr.Application lapply, int wanted) {
+        if (wanted != 1
+                || lapply.operands().size() < 2
+                || !(lapply.operand(1) instanceof Expr.Literal(String function, int _))
+                || scope.find(function).isEmpty()) {
+            throw Errors.script(
+                            "lapply takes a list and the name of one of the script's functions, and gives a list",
+                            "Write results = lapply(items, \"f\").")
+                    .at(lapply.line());
+        }
+        List<Expr.Operand> operands = new ArrayList<>(lapply.operands());
+        operands.remove(1);
+        return new Expr.Application(function, List.copyOf(operands), lapply.line(), lapply.height());
+    }
+
+    private Instruction invoke(Expr.Application call, Scope.Callee callee, int wanted, boolean forEach) {
         Definition definition = scope.definition(callee.routine());
         requireResults(call, definition.results().size(), wanted);
         List<String> names =
@@ -209,7 +230,7 @@ final class RoutineCompiler {
             scope.readNames().assign(forScalars, call.operand(i));
         }
         return new Instruction.Invoke(
-                callee.routine(), callee.forScalars(), positions, wanted, loopDepth > 0, inParfor);
+                callee.routine(), callee.forScalars(), positions, wanted, loopDepth > 0, inParfor, forEach);
     }
 
     private Instruction apply(Expr.Application call, int wanted) {

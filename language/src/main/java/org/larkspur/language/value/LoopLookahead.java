@@ -9,6 +9,7 @@ import java.util.List;
  */
 public final class LoopLookahead {
     private static final int MAX_QUESTIONS = 400;
+    private static final int MAX_QUESTIONS_OF_CALLS = 4000;
     private static final int MAX_NODES = 20_000;
     private static final long MAX_CELLS = 1 << 22;
 
@@ -43,6 +44,11 @@ public final class LoopLookahead {
 
     public boolean isFull() {
         return questions >= MAX_QUESTIONS || nodes >= MAX_NODES || cells >= MAX_CELLS;
+    }
+
+    /** Whether the round trip has room for what a further call of {@code lapply} may ask. */
+    public boolean allowsAnotherCall() {
+        return questions < MAX_QUESTIONS_OF_CALLS && cells < MAX_CELLS;
     }
 
     /** Asked at a loop's back edge. */
