@@ -11,6 +11,7 @@ import numpy as np
 from . import _arguments, _dml
 from ._coding import FIRST_DAY, LAST_DAY, date_text
 from ._labels import Matrix
+from ._library import unstacked
 
 MISSING = "(missing)"
 
@@ -51,40 +52,44 @@ class Bin:
 
 
 ONLY_MISSING = Bin(missing=True)
-EVERYTHING = Bin(-math.inf, math.inf, missing=True)
 
 
-def union(bins: Iterable[Bin]) -> Bin:
-    """Intervals must be adjacent."""
-    bins = list(bins)
-    return Bin(
-        min(part.lower for part in bins),
-        max(part.upper for part in bins),
-        tuple(sorted({code for part in bins for code in part.codes})),
-        any(part.missing for part in bins),
-    )
+@dataclass(frozen=True)
+class Cell:
+    """A bin with what the library found of it. bins.dml describes each part."""
+
+    bin: Bin
+    count: float
+    events: float = 0
+    mode: float | None = None
+    pure: bool = False
+    span: tuple[float, float] = (-math.inf, math.inf)
+    bulk: tuple[float, float] | None = None
+
+    @property
+    def least(self) -> float:
+        return max(self.bin.lower, self.span[0]) if self.mode is None or not self.pure else self.mode
+
+    @property
+    def most(self) -> float:
+        return min(self.bin.upper, self.span[1]) if self.mode is None or not self.pure else self.mode
 
 
-def common_bins(bins: Iterable[Bin]) -> list[Bin]:
-    """Joins the bins of several partitions wherever they overlap, which leaves the edges that all of them have."""
-    joined: list[Bin] = []
-    for part in bins:
-        while touching := [other for other in joined if part.overlaps(other)]:
-            joined = [other for other in joined if other not in touching]
-            part = union([part, *touching])
-        joined.append(part)
-    return in_order(joined)
-
-
-def in_order(bins: Iterable[Bin]) -> list[Bin]:
-    """Intervals by their edges and levels by their codes, and then the missing cells."""
-    return sorted(bins, key=lambda part: (part.lower, min(part.codes, default=math.inf)))
+def listed_cells(lines: Matrix) -> list[Cell]:
+    """Reads a table that has a line for each level of each bin."""
+    cells = []
+    for own in unstacked(lines).values():
+        lower, upper, missing, count, events, mode, pure, first, last, low, high, *_ = own[0].tolist()
+        part = Bin(lower, upper, tuple(code for code in own[:, -1].tolist() if code >= 0), bool(missing))
+        bulk = (low, high) if low < high else None
+        cells.append(Cell(part, count, events, None if math.isnan(mode) else mode, bool(pure), (first, last), bulk))
+    return cells
 
 
 def indicators(values: str, bins: Sequence[Bin]) -> str:
     """DML with a 0/1 column for each bin."""
     if not any(part.is_interval for part in bins):
-        return _level_indicators(values, bins)
+        return _dml.cbind(_any_level(values, part) for part in bins)
     within = f'outer({values}, {_dml.row(part.upper for part in bins)}, "<=")'
     lowest = [part.lower == -math.inf for part in bins]
     if not all(lowest):
@@ -102,43 +107,25 @@ def check_bins(bins: Bins) -> None:
         raise ValueError(f"bins must be a whole number or a list of edges, not {bins!r}")
 
 
-def grouped(parts: Sequence[Bin], counts: Sequence[float], bins: Bins) -> list[slice]:
-    """Groups the intervals into at most so many of about equal counts, or at the edges nearest to those given.
+def edges_of(bins: Bins) -> list[float]:
+    return [float(edge) for edge in bins if math.isfinite(edge)] if isinstance(bins, Sequence | np.ndarray) else []
 
-    The other bins, which come last, stay as they are.
-    """
-    intervals = sum(part.is_interval for part in parts)
-    others = [slice(at, at + 1) for at in range(intervals, len(parts))]
-    if isinstance(bins, Real) or intervals < 2:
-        return equal_shares(list(counts[:intervals]), bins if isinstance(bins, Real) else 1) + others
-    possible = np.array([part.lower for part in parts[1:intervals]])
-    nearest = {edge: int(abs(possible - edge).argmin()) for edge in bins if math.isfinite(edge)}
-    if moved := [f"{edge:.15g} to {possible[at]:.15g}" for edge, at in nearest.items() if possible[at] != edge]:
+
+def most_of(bins: Bins) -> int:
+    """0 if edges are given."""
+    return 0 if isinstance(bins, Sequence | np.ndarray) else int(bins)
+
+
+def bin_arguments(bins: Bins) -> dict[str, Any]:
+    check_bins(bins)
+    return {"bins": most_of(bins), "edges": _dml.numbers(edges_of(bins)) or None}
+
+
+def warn_if_moved(bins: Bins, found: Iterable[Bin]) -> None:
+    possible = np.array([part.lower for part in found if part.is_interval][1:])
+    nearest = {edge: possible[abs(possible - edge).argmin()] for edge in edges_of(bins) if possible.size}
+    if moved := [f"{edge:.15g} to {other:.15g}" for edge, other in nearest.items() if other != edge]:
         _arguments.warn(f"edges were moved to those of the column's finest bins: {', '.join(moved)}")
-    starts = sorted({0, *(1 + at for at in nearest.values())})
-    return [slice(start, end) for start, end in zip(starts, [*starts[1:], intervals])] + others
-
-
-def equal_shares(counts: Sequence[float], most: int) -> list[slice]:
-    """Groups consecutive bins into at most so many, each as near as can be to an equal share of the rows left."""
-    groups, start = [], 0
-    while start < len(counts):
-        wanted, left = most - len(groups), len(counts) - start
-        running = np.cumsum(counts[start:])
-        size = int(np.argmin(abs(running - running[-1] / wanted))) + 1
-        size = left if wanted == 1 else max(1, min(size, left - wanted + 1))
-        groups.append(slice(start, start + size))
-        start += size
-    return groups
-
-
-def _level_indicators(values: str, bins: Sequence[Bin]) -> str:
-    """Levels that all the bins share are named once, or a large pool that is tried with each host would overfill a script."""
-    shared = set.intersection(*(set(part.codes) for part in bins))
-    own = [Bin(codes=tuple(code for code in part.codes if code not in shared), missing=part.missing) for part in bins]
-    if not shared or Bin() in own:
-        return _dml.cbind(_any_level(values, part) for part in bins)
-    return f"({_dml.cbind(_any_level(values, part) for part in own)} | {_dml.is_any(values, sorted(shared))})"
 
 
 def _any_level(values: str, part: Bin) -> str:

@@ -1,6 +1,8 @@
 """Numbers and names as DML, written exactly."""
 
+import hashlib
 import math
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
 
@@ -22,6 +24,12 @@ def string(text: str) -> str:
     return f'"{text.translate(ESCAPES)}"'
 
 
+def name(text: str) -> str:
+    """A column's, in a formula."""
+    is_plain = re.fullmatch(r"[A-Za-z_][A-Za-z0-9_.]*", text) and text not in ("Inf", "NaN", "TRUE", "FALSE")
+    return text if is_plain else "`" + text.translate(ESCAPES).replace("`", "\\`") + "`"
+
+
 def is_any(values: str, codes: Sequence[float]) -> str:
     """Tests for some of a column's values. A level goes by its name, since a later publication may shift its code."""
     if not isinstance(values, Text):
@@ -33,6 +41,15 @@ def is_any(values: str, codes: Sequence[float]) -> str:
 def number(value: float) -> str:
     text = _digits(value)
     return f"({text})" if text.startswith("-") else text
+
+
+def numbers(values: Iterable[float]) -> str:
+    return " ".join(map(_digits, values))
+
+
+def level_id(level: str) -> int:
+    """By which the library knows a level. Unlike its code, no later publication changes it."""
+    return int(hashlib.sha256(level.encode()).hexdigest()[:10], 16)
 
 
 def row(values: Iterable[float]) -> str:

@@ -1,4 +1,4 @@
-"""Fitted transforms from a raw variable to a model's features. Each gives its DML and its NumPy side by side."""
+"""Fitted transforms from a raw variable to a model's features. Each has its NumPy, and its DML for `evaluate`."""
 
 import math
 from dataclasses import asdict, dataclass
@@ -35,27 +35,19 @@ class Numeric:
         return [self.variable.name] + [f"{self.variable.name}={MISSING}"] * self.indicator
 
     @property
-    def changes_nothing(self) -> bool:
-        """On the rows of the fit, the feature is a column as the sites store it."""
-        unclipped = (self.lower, self.upper) == (-math.inf, math.inf)
-        return self.complete and unclipped and self.variable.term.operator == "column"
-
-    @property
     def loadings(self) -> Matrix:
         return np.eye(len(self.features))
 
-    def basis_dml(self, values: str, fitting: bool = False) -> str:
+    def basis_dml(self, values: str) -> str:
         dml = values
-        if not (fitting and self.complete or math.isnan(self.fill)):
+        if not math.isnan(self.fill):
             dml = f"replace(target = {dml}, pattern = NaN, replacement = {_dml.number(self.fill)})"
         for function, limit in (("max", self.lower), ("min", self.upper)):
             dml = f"{function}({dml}, {_dml.number(limit)})" if math.isfinite(limit) else dml
-        if fitting and self.constant is not None:
-            dml = f"(0 * {dml})"
         return _dml.cbind([dml] + [f"is.nan({values})"] * self.indicator)
 
-    def features_dml(self, values: str, fitting: bool = False) -> str:
-        return self.basis_dml(values, fitting)
+    def features_dml(self, values: str) -> str:
+        return self.basis_dml(values)
 
     def transform(self, values: Matrix) -> Matrix:
         filled = np.clip(np.where(np.isnan(values), self.fill, values), self.lower, self.upper)
@@ -90,7 +82,7 @@ class Binned:
     def basis_dml(self, values: str) -> str:
         return indicators(values, self.bins)
 
-    def features_dml(self, values: str, fitting: bool = False) -> str:
+    def features_dml(self, values: str) -> str:
         if not self.woe:
             return indicators(values, self.bins[1:])
         terms = [f"{indicators(values, [part])} * {_dml.number(weight)}" for part, weight in zip(self.bins, self.woe)]

@@ -60,6 +60,7 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     # Zero times an infinity is NaN. `replace` would be a filter of the infinite rows alone, which are often a few.
     "Finite": ("({0} + 0 * {0})", lambda x: np.where(np.isinf(x), np.nan, x)),
 }
+FORMULAS = {"fillna": "fillna({}, {})", "Finite": "finite({})"}
 COMPARISONS = ("Lt", "LtE", "Gt", "GtE", "Eq", "NotEq")
 LOGICAL = (*COMPARISONS, "And", "Or", "Not", "IsTrue", "IsFalse", "isna", "notna")
 UNBOUNDED = ("Div", "FloorDiv", "Pow", "log", "exp")
@@ -99,6 +100,23 @@ class Term:
         """The conditions that `and` joins."""
         return [part for side in self.operands for part in side.conjuncts()] if self.operator == "And" else [self]
 
+    def alternatives(self) -> list["Term"]:
+        """The conditions that `or` joins."""
+        return [part for side in self.operands for part in side.alternatives()] if self.operator == "Or" else [self]
+
+    def formula(self, column: Callable[[str], str], place: str = "") -> str:
+        """As an argument of the library. `place` ends the operands of a fold, if that is not of the main dataset."""
+        if self.operator == "fold":
+            return "fold({}, {}{})".format(*self.operands, place)
+        if self.operator not in OPERATORS:
+            return self.dml(column, str)
+        tests = self.alternatives()
+        if len(tests) > 1 and all(one.operator == "Eq" and one.operands[0] == tests[0].operands[0] for one in tests):
+            pairs = [one._operands(lambda part: part.formula(column, place)) for one in tests]
+            return f"in({pairs[0][0]}, {', '.join(value for _, value in pairs)})"
+        template = FORMULAS.get(self.operator, OPERATORS[self.operator][0])
+        return template.format(*self._operands(lambda part: part.formula(column, place)))
+
     def dml(self, column: Callable[[str], str], rows: Callable[[], str]) -> str:
         """`column` gives a column's DML, and `rows` the DML of the dataset that is divided into folds."""
         match self.operator, self.operands:
@@ -110,15 +128,15 @@ class Term:
                 return f"fold({k}, {seed}, {rows()})"
             case "site", _:
                 raise ValueError("site(...) belongs in a filter, once, alone or joined to the rest by `and`")
-        # A constant beside a text column is a level's code, and the script gets its name.
+        return OPERATORS[self.operator][0].format(*self._operands(lambda part: part.dml(column, rows)))
+
+    def _operands(self, written: Callable[["Term"], str]) -> list[str]:
+        """A constant beside a text column is a level's code, and is written as its name."""
         levels = next((one.operands[0].levels for one in self.operands if one.kind == "text"), None)
-        operands = [
-            _dml.string(levels[int(one.operands[0]) - 1])
-            if levels and one.operator == "constant"
-            else one.dml(column, rows)
+        return [
+            _dml.string(levels[int(one.operands[0]) - 1]) if levels and one.operator == "constant" else written(one)
             for one in self.operands
         ]
-        return OPERATORS[self.operator][0].format(*operands)
 
     def values(self, columns: Mapping[str, Matrix]) -> Any:
         match self.operator, self.operands:

@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Self
@@ -10,22 +10,26 @@ from typing import Any, Self
 import numpy as np
 
 from . import _arguments, _dml, errors, stability, validation
-from ._bins import Bins
-from ._classing import Label, binary_label, classes_of
-from ._encoders import Encoder, Numeric
-from ._estimator import Estimator, require_finite
-from ._expressions import chain
+from ._bins import Bins, bin_arguments
+from ._encoders import Numeric
+from ._estimator import Estimator
+from ._expressions import Term
+from ._faults import UNSTABLE
 from ._labels import Matrix, table
+from ._library import Call, unpacked
 from ._links import LINKS
-from ._selection import Columns, Computed, Selection
+from ._selection import Columns, Selection, Variable
 from ._snapshot import restarting
-from ._survey import UNSTABLE, Question, Survey, Task, ask, in_own_terms, probe, together
+from ._stored import typed_in
 from .client import Arguments
 from .job import Result
 from .scorecard import Scorecard
 
 UNDETERMINED = "the columns do not determine the coefficients"
 """With which glm.dml stops."""
+
+PREDICTION = Variable("prediction", Term("constant", (0.0,)))
+"""Stands for a number, where bins are labelled."""
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -44,32 +48,56 @@ class LinearModel(Estimator):
         offset: str | None = None,
     ) -> Self:
         """`X` names a dataset, `y` the label, and `where` a cohort, as in 'term == "long" and fold(5, 7) != 1'."""
-        return self._fit(self._survey(X, where), y, columns, sample_weight, offset)
+        self._fit([self], self._call(X, where), y, columns, sample_weight, offset)
+        return self
 
-    def _fit(self, survey: Survey, y: str, columns: Columns, sample_weight: str | None, offset: str | None) -> Self:
-        self._forget_fit()
+    def _fit(
+        self,
+        models: Sequence["LinearModel"],
+        call: Call,
+        y: str,
+        columns: Columns,
+        sample_weight: str | None,
+        offset: str | None,
+        folds: str | None = None,
+    ) -> None:
+        """The `models` have this one's parameters. With `folds`, each is fitted without one of those."""
+        for model in models:
+            model._forget_fit()
         _arguments.whole_number("max_iter", self.max_iter, 1)
         args = {"max_iter": self.max_iter, **self._arguments()}
-        variables = survey.selection.variables(columns, but=[y, sample_weight, offset])
+        selection = call.selection
+        variables = selection.variables(columns, but=[y, sample_weight, offset])
         self._check_preparation(variables, self._has_classes)
         if y in [variable.name for variable in variables]:
             raise ValueError(f"'{y}' is the label, so it cannot also be among the columns")
+        _require_number(selection, "the label", None if self._has_classes else y)
+        _require_number(selection, "sample_weight", sample_weight)
+        _require_number(selection, "offset", offset)
+        rows = {"weight": call.column("weight", sample_weight), "offset": call.column("offset", offset), "folds": folds}
+        rows |= call.label(y, self._has_classes)
+        label = selection.variable(y)
+        args |= self._class_weights(label.classes)
 
-        numbers = {"y": None if self._has_classes else y, "weight": sample_weight, "offset": offset}
-        numbers = {role: name for role, name in numbers.items() if name is not None}
-        tasks: list[Task[Any]] = [_complete_numbers(survey, role, name) for role, name in numbers.items()]
-        *found, label = survey.run(together([*tasks, self._label(survey, y)]))
-        values = {"weight": "1", "offset": "0"} | dict(zip(numbers, found))
-        if label is not None:
-            values |= {"y": label.values, "weight": self._weights(survey, label, values["weight"])}
-
-        encoders = self._prepare(survey, variables, label, chosen=columns is not None, weights=sample_weight)
-        self._offsets = [] if offset is None else [Numeric(survey.selection.variable(offset), math.nan)]
-        self._solve(survey, args, encoders, values)
-        self._keep(label)
-        used = [survey.selection.variable(y), *(encoder.variable for encoder in encoders)]
-        self.across_sites_ = len({survey.selection.sites(variable) for variable in used}) > 1
-        return self
+        prepared = self._prepare(call, variables, columns is not None, {**rows, "classes": self._has_classes})
+        result = self._solve(call, rows | prepared.args, args, prepared.pairs_are_common)
+        last = 0
+        for member, (model, encoders, count) in enumerate(zip(models, prepared.encoders, prepared.rows, strict=True)):
+            model._offsets = [] if offset is None else [Numeric(selection.variable(offset), math.nan)]
+            model._keep_fit(selection, result, encoders, count)
+            first, last = last, last + len(model.feature_names_) + 1
+            model._keep_coefficients(result["coefficients"][first:last], member)
+            used = [encoder.variable for encoder in encoders]
+            model.across_sites_ = len({selection.sites(variable) for variable in [label, *used]}) > 1
+            model.in_job_ = {
+                "columns": prepared.args["columns"],
+                "positions": [variables.index(variable) + 1 for variable in used],
+                "member": member + 1,
+                "coefficients": result["coefficients"][first:last, 0].tolist(),
+            }
+            if self._has_classes:
+                model.classes_ = np.array(label.classes)
+            model._finish_fit()
 
     def summary(self) -> Any:
         """The coefficients, with standard errors and two-sided tests by the normal law. The intercept comes last.
@@ -110,34 +138,23 @@ class LinearModel(Estimator):
     def validate(self, X: str, y: str, *, where: str | None = None, bins: Bins = 10) -> Any:
         """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`. Rows are not weighted."""
         self._require_fit()
-        return self._validate(self._survey(X, where), y, bins)
+        return self._validate(self._call(X, where), y, bins)
 
     @restarting
     def score(self, X: str, y: str, *, where: str | None = None) -> float:
         """At the sites: the share of labels that the likelier class gets right, or otherwise R squared."""
         self._require_fit()
-        survey = self._survey(X, where)
+        call = self._call(X, where)
         if not self._has_classes:
-            return float(self._validate(survey, y).r2)
-        # At even odds the first class is predicted.
-        script = 'write(mean((prediction - 0.5 - 1e-100) * (y - 0.5) > 0), "right")'
-        with in_own_terms(survey.selection):
-            return float(self._evaluate(survey, script, y, {}, None)["right"].item())
+            return float(self._validate(call, y).r2)
+        return float(self._measure(call, y, {"measure": "accuracy"}, self.tolerance)["right"].item())
 
     @restarting
     def log_likelihood(self, X: str, y: str, *, where: str | None = None) -> float:
         """Of a label of two classes, for AIC or a likelihood-ratio test. Rows are not weighted."""
         self._require_classes("log_likelihood")
         self._require_fit()
-        survey = self._survey(X, where)
-        self._require_scorable(survey)
-        self._require_same_event(survey, y)
-        label = survey.run(binary_label(survey, y))
-        total = validation.log_loss(label, self._logs(self._scores(survey.selection)))
-        [loss] = survey.run(ask(Question(f"as.matrix({total})")))
-        if not math.isfinite(loss):
-            require_finite(survey, self._encoders)
-        return -float(loss)
+        return -float(unpacked(self._measure(self._call(X, where), y, {"measure": "likelihood"})["losses 0"]).item())
 
     @restarting
     def psi(
@@ -151,11 +168,11 @@ class LinearModel(Estimator):
     ) -> stability.Stability:
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
-        surveys = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset)
-        for survey in surveys:
-            self._require_scorable(survey)
-        inputs = chain("Add", [encoder.variable.term for encoder in self._encoders + self._offsets])
-        return stability.compare(surveys, Computed("prediction", inputs, self._predictions), bins)
+        call, actual_rows, args = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset, bins)
+        if actual_rows is not None:
+            for name, encoders in (("actual_columns", self._encoders), ("actual_offset", self._offsets)):
+                args[name] = ", ".join(actual_rows.formula(e.variable.term, qualified=True) for e in encoders) or None
+        return stability.compare(self._run_on_scores(call, "psi", args), PREDICTION, bins)
 
     @restarting
     def evaluate(
@@ -173,22 +190,20 @@ class LinearModel(Estimator):
         `columns` defines further names on the same rows, as in {"exposure": "Amount"}.
         """
         self._require_fit()
-        return self._evaluate(self._survey(X, where), script, y, columns or {}, args)
+        call = self._call(X, where)
+        self._measure(call, y, {"measure": "none"})
+        return self._evaluate(call, script, y, columns or {}, args)
 
-    def _evaluate(
-        self, survey: Survey, script: str, y: str, columns: Mapping[str, str], args: Arguments | None
-    ) -> Result:
-        self._require_scorable(survey)
-        self._require_same_event(survey, y)
-        selection = survey.selection
-        tasks: list[Task[Any]] = [self._label(survey, y), self._require_scores(survey)]
-        label, _ = survey.run(together(tasks))
+    def _evaluate(self, call: Call, script: str, y: str, columns: Mapping[str, str], args: Arguments | None) -> Result:
+        selection, label = call.selection, call.selection.variable(y)
         values = {
             "X": _dml.cbind(encoder.features_dml(selection.values(encoder.variable)) for encoder in self._encoders),
-            "y": label.values if label else selection.values(selection.variable(y)),
+            "y": selection.values(label),
             "score": self._scores(selection),
-            "prediction": self._predictions(selection),
+            "prediction": LINKS[self._link].dml(self._scores(selection)),
         }
+        if self._has_classes and label.kind == "text":
+            values["y"] = f"({values['y']} == {_dml.string(label.classes[1])})"
         further = {name: selection.values(selection.variable(column)) for name, column in columns.items()}
         for name in further:
             if not name.isidentifier() or name in values or selection.defines(name):
@@ -196,29 +211,20 @@ class LinearModel(Estimator):
         lines = "".join(f"{name} = {dml}\n" for name, dml in (values | further).items())
         prefix = f"# Evaluates a fitted {type(self).__name__}.\n{selection.script()}{lines}"
         try:
-            return survey.snapshot.run(prefix + script, selection.datasets_read, args, tolerance=self.tolerance)
+            return call.snapshot.run(prefix + script, selection.datasets_read, args, tolerance=self.tolerance)
         except errors.LarkspurError as error:
             own_line = (error.line or 0) - prefix.count("\n")
             error.line, error.source = (own_line, error.source) if own_line > 0 else (None, None)
             raise
 
-    def _require_same_event(self, survey: Survey, y: str) -> None:
+    def _require_same_event(self, selection: Selection, y: str) -> None:
         """The event is the second level in order, so "good" is one beside "bad", and is none beside "late"."""
-        label = survey.selection.variable(y)
-        if self._has_classes and label.kind == "text" and len(found := list(classes_of(label))) == 2:
+        label = selection.variable(y)
+        if self._has_classes and label.kind == "text" and len(found := label.classes) == 2:
             first, event = self.classes_.tolist()
             if first == found[1] or event == found[0]:
                 meant = f'{label.expression} == "{found[0]}"'
                 raise ValueError(f"the model predicts '{event}', and the event of '{y}' is '{found[1]}': give '{meant}'")
-
-    def _require_scores(self, survey: Survey) -> Task[None]:
-        """Infinite cells may cancel, and a comparison would pass over the missing score in silence."""
-        selection, variables = survey.selection, [encoder.variable for encoder in self._encoders + self._offsets]
-        if len(set(map(selection.sites, variables))) == 1 and not selection.is_filtered_elsewhere(variables[0]):
-            [missing] = yield from ask(probe(f"is.nan({self._scores(selection)})", 1))
-            if missing != 0:
-                remedy = 'Leave them out, as with "notna(ratio / 1)" in `where`.'
-                raise errors.ScriptError("some rows have infinite values that leave them no score", remedy)
 
     @property
     def _link(self) -> str:
@@ -232,47 +238,40 @@ class LinearModel(Estimator):
         """Checks the parameters, and gives them as glm.dml's arguments."""
         raise NotImplementedError
 
-    def _label(self, survey: Survey, name: str) -> Task[Label | None]:
-        return (yield from binary_label(survey, name)) if self._has_classes else None
+    def _class_weights(self, classes: list[Any]) -> Arguments:
+        return {}
 
-    def _weights(self, survey: Survey, label: Label, weights: str) -> str:
-        return weights
+    def _finish_fit(self) -> None:
+        """For what a kind of model keeps beside the coefficients."""
 
-    def _solve(self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]) -> None:
+    def _solve(self, call: Call, rows: Mapping[str, Any], args: Arguments, pairs_are_common: bool) -> Result:
         """A Hessian has a cell for each pair of features, which may rest on a few rows where no cell of a gradient does."""
-        values = {**values, "widths": _dml.row(len(encoder.features) for encoder in encoders)}
-        if self._pairs_are_common(survey, encoders):
+        if pairs_are_common:
             with suppress(errors.TooFewRows):
-                return self._solve_with_hessian(survey, args, encoders, values)
-        self._run_glm(survey, {**args, "hessian": False}, encoders, values)
+                return self._solve_with_hessian(call, rows, args)
+        return self._run_glm(call, rows, {**args, "hessian": False})
 
-    def _solve_with_hessian(
-        self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
-    ) -> None:
-        self._run_glm(survey, args, encoders, values)
+    def _solve_with_hessian(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
+        return self._run_glm(call, rows, args)
 
-    def _run_glm(self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]) -> None:
-        if self.tolerance is not None:
-            args = {**args, "tolerance": self.tolerance}
+    def _run_glm(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
         try:
-            self._run(survey, "glm.dml", args, encoders, values)
+            return call.run("glm", {**rows, **args, "tolerance": self.tolerance}, self.tolerance)
         except errors.ScriptError as error:
             if UNDETERMINED in error.message:
                 raise errors.NumericallyUnstable(UNDETERMINED, UNSTABLE, job_id=error.job_id) from None
             raise
 
-    def _keep(self, label: Label | None) -> None:
-        estimates, standard_errors = self.result_["coefficients"].T
+    def _keep_coefficients(self, coefficients: Matrix, member: int) -> None:
+        estimates, standard_errors = coefficients.T
         standard_errors = np.where(standard_errors > 0, standard_errors, np.nan)
         self.coef_, self.coef_stderr_ = estimates[:-1], standard_errors[:-1]
         self.intercept_, self.intercept_stderr_ = float(estimates[-1]), float(standard_errors[-1])
         # Other rounding changes these two without changing the fit, so they are printed and are not outputs.
-        printed = dict(line.split(": ") for line in self.result_.printed)
+        printed = dict(line.split(": ") for line in self.result_.printed[2 * member : 2 * member + 2])
         self.n_iter_ = int(printed.get("iterations", 1))
         claimed = self.result_.estimated_error
         claimed["coefficients"] = max(claimed["coefficients"], float(printed.get("error left", 0)))
-        if label is not None:
-            self.classes_ = np.array(label.classes)
 
     def _scores(self, selection: Selection) -> str:
         blocks, slopes, start = [], [], 0
@@ -284,55 +283,40 @@ class LinearModel(Estimator):
         combined = _dml.combination(selection.define(_dml.cbind(blocks)), slopes, term_by_term=self.across_sites_)
         return selection.define(" + ".join([combined, *shifts]))
 
-    def _predictions(self, selection: Selection) -> str:
-        return selection.define(LINKS[self._link].dml(self._scores(selection)))
+    def _validate(self, call: Call, y: str, bins: Bins = 10) -> Any:
+        return validation.judged(self._measure(call, y, bin_arguments(bins) if self._has_classes else {}), 0, y, bins)
 
-    def _logs(self, scores: str) -> tuple[str, str]:
-        logs_dml = LINKS[self._link].logs_dml
-        assert logs_dml is not None, "every link for two classes has them"
-        return logs_dml(scores)
+    def _measure(self, call: Call, y: str, args: Mapping[str, Any], tolerance: float | None = None) -> Result:
+        self._require_same_event(call.selection, y)
+        if not self._has_classes and args.get("measure") != "none":
+            _require_number(call.selection, "the label", y)
+        label = call.label(y, self._has_classes) | {"classes": self._has_classes}
+        return self._run_on_scores(call, "validate", {**label, **args}, tolerance)
 
-    def _validate(self, survey: Survey, y: str, bins: Bins = 10) -> Any:
-        self._require_scorable(survey)
-        self._require_same_event(survey, y)
-        tied = not (np.any(self.coef_) or self._offsets)
-        return self._validate_scores(survey, self._scores(survey.selection), y, bins, tied)
-
-    def _validate_scores(self, survey: Survey, scores: str, y: str, bins: Bins, tied: bool = False) -> Any:
-        predictions = survey.selection.define(LINKS[self._link].dml(scores))
-        if self._has_classes:
-            sites = survey.selection.sites(self._encoders[0].variable)
-            return validation.of_scores(survey, predictions, sites, y, bins, self._logs(scores), tied)
-        survey.run(_complete_numbers(survey, "y", y))
-        return validation.of_predictions(survey, predictions, y, self.across_sites_)
+    def _run_on_scores(
+        self, call: Call, procedure: str, args: Mapping[str, Any], tolerance: float | None = None
+    ) -> Result:
+        """Names the job that fitted the model. If that cannot serve, as when it has expired, the model is typed in."""
+        variables, coefficients = [encoder.variable for encoder in self._encoders], np.append(self.coef_, self.intercept_)
+        offset = call.column("offset", self._offsets[0].variable if self._offsets else None)
+        args = {"offset": offset, "complete": self.impute is None, "across_sites": self.across_sites_, **args}
+        stored = getattr(self, "in_job_", None)
+        if stored and stored["coefficients"] == coefficients.tolist() and "actual_columns" not in args:
+            call.columns(variables, stored["positions"])
+            named = {"columns": stored["columns"], "model": f"job:{self.provenance_['job']}", "member": stored["member"]}
+            try:
+                return call.run(procedure, {**named, **args}, tolerance)
+            except errors.ScriptError as error:
+                if error.job_id is not None:
+                    raise
+        typed = {"columns": call.columns(variables), "model": typed_in(self._encoders, coefficients, self._link)}
+        return call.run(procedure, {**typed, **args}, tolerance)
 
     def _require_classes(self, method: str) -> None:
         if not self._has_classes:
             raise ValueError(f"{method} needs a model of a label with two classes, which {self!r} is not")
 
 
-def _complete_numbers(survey: Survey, role: str, name: str) -> Task[str]:
-    argument = {"y": "the label", "weight": "sample_weight", "offset": "offset"}[role]
-    variable = survey.selection.variable(name)
-    if variable.kind == "text":
+def _require_number(selection: Selection, argument: str, name: str | None) -> None:
+    if name is not None and selection.variable(name).kind == "text":
         raise ValueError(f"{argument} must be a number, and '{name}' is text")
-
-    def faults(own: Survey) -> Task[Matrix]:
-        values = own.selection.values(variable)
-        least = 0 if role == "weight" else "-Inf"
-        tests = [f"is.nan({values})", f"abs({values}) == Inf", f"{values} < {least}"]
-        tests += [f"{values} > 0"] * (role == "weight")
-        return ask(probe(_dml.cbind(tests), len(tests)))
-
-    missing, infinite, negative, *positive = yield from survey.at_sites_of(variable, faults)
-    if missing != 0:
-        raise errors.ScriptError(f"{argument} '{name}' has missing values", variable.hint_to_filter)
-    if infinite != 0:
-        raise errors.ScriptError(
-            f"{argument} '{name}' has infinite values", f'Add "notna(({variable.expression}) / 1)" to `where`.'
-        )
-    if negative != 0:
-        raise errors.ScriptError(f"{argument} '{name}' has negative values")
-    if positive == [0]:
-        raise errors.ScriptError(f"every weight is 0 in '{name}'")
-    return survey.selection.values(variable)

@@ -1,9 +1,11 @@
-"""Turns names of datasets and columns, and a cohort filter, into the DML that reads them."""
+"""Turns names of datasets and columns, and a cohort filter, into arguments of the library, or into DML that reads them."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 from . import _dml, errors
+from ._coding import OTHER
 from ._expressions import Term, chain, condition, finite, parse, spelled
 from .catalog import Column, Dataset, Holding, suggestion
 
@@ -37,16 +39,12 @@ class Variable:
             return {code + 1.0: level for code, level in enumerate(self.term.operands[0].levels)}
         return {0.0: "False", 1.0: "True"} if self.kind == "boolean" else {}
 
-
-@dataclass(frozen=True)
-class Computed(Variable):
-    """A number that has DML of its own, such as a prediction. Its term says only which columns it reads."""
-
-    values: Callable[["Selection"], str]
-
     @property
-    def kind(self) -> str:
-        return "number"
+    def classes(self) -> list[Any]:
+        """As a label. As in scikit-learn they are sorted, and the second is the event."""
+        if self.kind == "text":
+            return sorted(level for level in self.levels.values() if level != OTHER)
+        return [False, True] if self.kind == "boolean" else [0, 1]
 
 
 class Selection:
@@ -55,10 +53,7 @@ class Selection:
     A column is named as `column` if it is in the main dataset, as `dataset.column`, or as a dataset that has one.
     """
 
-    def __init__(
-        self, catalog: Mapping[str, Dataset], dataset: str, where: str | None = None, beside: Variable | None = None
-    ) -> None:
-        """With `beside`, only the conditions that the sites of that variable can apply by themselves are kept."""
+    def __init__(self, catalog: Mapping[str, Dataset], dataset: str, where: str | None = None) -> None:
         if not isinstance(dataset, str):
             raise TypeError(f"the rows stay at the sites: give a dataset's name, not a {type(dataset).__name__}")
         if dataset not in catalog:
@@ -70,13 +65,11 @@ class Selection:
         self.datasets_read: set[str] = set()
         self._catalog = catalog
         self._names: dict[str, str] = {}
-        self._dates: set[str] = set()
         conditions = [] if where is None else self._filter(where).conjuncts()
-        site = next((one for one in conditions if one.operator == "site"), None)
+        site = self._site_term = next((one for one in conditions if one.operator == "site"), None)
         self.holdings = self.dataset.federation_map if site is None else [self._holding(*site.operands)]
         self._site = None if site is None else self.holdings[0].site
-        conditions = [one for one in conditions if one is not site]
-        self._conditions = [one for one in conditions if beside is None or self._sites(one) <= self.sites(beside)]
+        self._conditions = [one for one in conditions if one is not site]
         self._cohort = self._define(self._dml(chain("And", self._conditions)), "cohort") if self._conditions else None
 
     def variable(self, name: str) -> Variable:
@@ -103,16 +96,31 @@ class Selection:
             raise ValueError(f"the column '{repeated}' is chosen twice")
         return variables
 
+    def formula(self, term: Term, qualified: bool = False) -> str:
+        """A `qualified` one names each column's dataset, for a job whose main dataset is another."""
+
+        def name_of(name: str) -> str:
+            dataset, column = self._find(name)
+            self.datasets_read.add(dataset)
+            return _dml.name(f"{dataset}.{column}" if qualified else name)
+
+        for column in term.columns():
+            self._require_same_coding(column)
+        self.datasets_read.add(self.dataset.name)
+        place = f", {name_of(self.dataset.columns[0])}" if qualified else ""
+        if term is self._site_term:
+            return f"site({_dml.string(term.operands[0])}{place})"
+        return term.formula(name_of, place)
+
+    def cohort(self, qualified: bool = False) -> str | None:
+        """The filter as a formula."""
+        terms = [self._site_term, chain("And", self._conditions) if self._conditions else None]
+        return " & ".join(self.formula(term, qualified) for term in terms if term) or None
+
     def values(self, variable: Variable) -> str:
         """The name, in the script, of a variable's values on the cohort."""
-        name = variable.values(self) if isinstance(variable, Computed) else self._on_cohort(self._dml(variable.term))
-        if variable.kind == "date":
-            self._dates.add(name)
+        name = self._on_cohort(self._dml(variable.term))
         return _dml.Text(name, variable.levels) if variable.kind == "text" else name
-
-    def as_numbers(self, values: str) -> str:
-        """A script may not compare dates with a number such as 20200101, but may compare their days with any."""
-        return self.define(f"{values} + 0") if values in self._dates else values
 
     def short_name(self, name: str) -> str | None:
         """`dataset.column` without the dataset, unless that is the name of another column."""
@@ -123,13 +131,6 @@ class Selection:
     def sites(self, variable: Variable) -> frozenset[str]:
         """Those that hold its columns."""
         return self._sites(variable.term)
-
-    def is_filtered_elsewhere(self, variable: Variable) -> bool:
-        """Then an aggregate of it on the cohort takes a masked product."""
-        return not all(self._sites(one) <= self.sites(variable) for one in self._conditions)
-
-    def size(self) -> str:
-        return f"nrow({self._on_cohort(self._column_dml(self.dataset.columns[0]))})"
 
     def define(self, dml: str) -> str:
         return self._define(dml, "value")

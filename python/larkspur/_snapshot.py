@@ -1,16 +1,13 @@
-"""Keeps a public call, which takes many jobs, to one version of each site's data."""
+"""Keeps a public call, with its catalog and its jobs, to one version of each site's data."""
 
-import threading
-from collections.abc import Callable, Collection, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from functools import wraps
 from typing import TYPE_CHECKING, ParamSpec, TypeVar
 
 from . import errors
 from .catalog import Dataset
-from .job import Progress, Result
-from .status import Status
+from .job import Result
 
 if TYPE_CHECKING:
     from .client import Arguments, Client
@@ -35,7 +32,7 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
 
 
 class Snapshot:
-    """The catalog as one call read it. The call's scripts take their columns, levels and sites from it.
+    """The catalog as one call read it. The call's arguments take their columns, levels and sites from it.
 
     So all of the call's jobs go through `run`, which gives out no result of any other version.
     """
@@ -44,8 +41,6 @@ class Snapshot:
         self.catalog = client.datasets()
         self._client = client
         self._versions = _versions(self.catalog, self.catalog)
-        self._caller = threading.current_thread()
-        self._interrupted = threading.Event()
 
     def run(
         self,
@@ -54,14 +49,10 @@ class Snapshot:
         args: "Arguments | None" = None,
         *,
         tolerance: float | None = None,
-        progress: Progress = None,
     ) -> Result:
         """`datasets` are those of the catalog that the script reads."""
-        if threading.current_thread() is not self._caller:
-            self._stop_if_interrupted()
-            progress = self._stop_if_interrupted
         try:
-            result = self._client.run(script, args, tolerance=tolerance, progress=progress)
+            result = self._client.run(script, args, tolerance=tolerance)
         except (errors.Unavailable, errors.Unauthorized, errors.Cancelled):
             raise
         except errors.LarkspurError:
@@ -74,20 +65,6 @@ class Snapshot:
         if result.versions.keys() != _versions(self.catalog, datasets).keys():
             self._require_current(datasets)
         return result
-
-    @contextmanager
-    def side_by_side(self, threads: int) -> Iterator[ThreadPoolExecutor]:
-        """An interrupt reaches only the caller's thread, and must cancel the others' jobs too."""
-        with ThreadPoolExecutor(threads) as pool:
-            try:
-                yield pool
-            except KeyboardInterrupt:
-                self._interrupted.set()
-                raise
-
-    def _stop_if_interrupted(self, status: Status | None = None) -> None:
-        if self._interrupted.is_set():
-            raise KeyboardInterrupt
 
     def _require_current(self, datasets: Collection[str]) -> None:
         """Also notices a site that has begun, or ceased, to hold a part of a dataset."""

@@ -6,12 +6,11 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _arguments
-from ._bins import Bins, check_bins
-from ._classing import Classed, binary_label, classed_variable
-from ._labels import Matrix, table
+from ._bins import Bins, bin_arguments, listed_cells, warn_if_moved
+from ._labels import table
+from ._library import Call, unpacked, unstacked
 from ._selection import Columns, Variable
 from ._snapshot import Snapshot, restarting
-from ._survey import Survey, together
 from .summaries import bin_table
 
 if TYPE_CHECKING:
@@ -48,8 +47,8 @@ def woe(
     where: str | None = None,
 ) -> WeightOfEvidence:
     """A bin's weight is the logarithm of its share of the non-events over its share of the events."""
-    survey = Survey(Snapshot(client), dataset, where)
-    return _evidence(survey, [survey.selection.variable(column)], label, bins, monotonic)[0]
+    call = Call(Snapshot(client), dataset, where)
+    return _evidence(call, [call.selection.variable(column)], label, bins, monotonic)[0]
 
 
 @restarting
@@ -66,9 +65,9 @@ def information_values(
     where: str | None = None,
 ) -> Any:
     """Each column's information value, as `woe` gives it, the largest first."""
-    survey = Survey(Snapshot(client), dataset, where)
-    variables = survey.selection.variables(columns, but=[label])
-    found = zip(variables, _evidence(survey, variables, label, bins, monotonic))
+    call = Call(Snapshot(client), dataset, where)
+    variables = call.selection.variables(columns, but=[label])
+    found = zip(variables, _evidence(call, variables, label, bins, monotonic))
     ranked = {variable.name: one for variable, one in sorted(found, key=lambda pair: -pair[1].iv)}
     frame = {
         "iv": [one.iv for one in ranked.values()],
@@ -78,41 +77,27 @@ def information_values(
     return table(frame, list(ranked))
 
 
-def coarse_classes(fine: Classed, bins: Bins, monotonic: bool) -> Classed:
-    if monotonic:
-        fine = max((_monotonic(fine, direction) for direction in (1, -1)), key=lambda way: information(way).sum())
-    return fine.coarsened(bins)
-
-
-def weights(classes: Classed) -> Matrix:
-    return np.log(classes.non_events / classes.non_events.sum() / (classes.events / classes.events.sum()))
-
-
-def information(classes: Classed) -> Matrix:
-    difference: Matrix = classes.non_events / classes.non_events.sum() - classes.events / classes.events.sum()
-    return difference * weights(classes)
-
-
-def _evidence(
-    survey: Survey, variables: list[Variable], label: str, bins: Bins, monotonic: bool
-) -> list[WeightOfEvidence]:
-    check_bins(bins)
+def _evidence(call: Call, variables: list[Variable], label: str, bins: Bins, monotonic: bool) -> list[WeightOfEvidence]:
     _arguments.true_or_false("monotonic", monotonic)
-    outcome = survey.run(binary_label(survey, label))
-    tasks = (classed_variable(survey, variable, outcome) for variable in variables)
-    found = []
-    for variable, fine in zip(variables, survey.run(together(tasks))):
-        classes = coarse_classes(fine, bins, monotonic)
-        frame = {
-            "count": classes.counts.astype(int),
-            "non_events": classes.non_events.astype(int),
-            "events": classes.events.astype(int),
-            "event_rate": classes.events / classes.counts,
-            "woe": weights(classes),
-            "iv": information(classes),
-        }
-        iv, resolution = float(frame["iv"].sum()), float(classes.counts.max() / survey.rows)
-        found.append(WeightOfEvidence(bin_table(variable, classes.bins, frame), iv, resolution, outcome.classes[1]))
+    args = {**bin_arguments(bins), "monotonic": bool(monotonic), **call.label(label)}
+    event, found = call.selection.variable(label).classes[1], []
+    for some, result in call.run_by_columns("woe", variables, args):
+        tables = (unstacked(unpacked(result[name])).values() for name in ("bins", "evidence"))
+        for variable, lines, evidence in zip(some, *tables, strict=True):
+            cells = listed_cells(lines)
+            counts, events = np.array([(cell.count, cell.events) for cell in cells]).T
+            frame = {
+                "count": counts.astype(int),
+                "non_events": (counts - events).astype(int),
+                "events": events.astype(int),
+                "event_rate": events / counts,
+                "woe": evidence[:, 0],
+                "iv": evidence[:, 1],
+            }
+            parts = [cell.bin for cell in cells]
+            warn_if_moved(bins, parts)
+            iv, resolution = float(frame["iv"].sum()), float(counts.max() / counts.sum())
+            found.append(WeightOfEvidence(bin_table(variable, parts, frame), iv, resolution, event))
     asked_for_more = not np.array_equal(bins, 1)
     if whole := [
         f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and asked_for_more
@@ -122,17 +107,3 @@ def _evidence(
             "so an information value of 0 says nothing of them"
         )
     return found
-
-
-def _monotonic(classes: Classed, direction: int) -> Classed:
-    """Pools adjacent intervals wherever the event rate goes against the direction."""
-
-    def rate(group: slice) -> float:
-        return float(direction * classes.events[group].sum() / classes.counts[group].sum())
-
-    groups: list[slice] = []
-    for at, part in enumerate(classes.bins):
-        groups.append(slice(at, at + 1))
-        while part.is_interval and len(groups) > 1 and rate(groups[-2]) >= rate(groups[-1]):
-            groups[-2:] = [slice(groups[-2].start, at + 1)]
-    return classes.merged(groups)

@@ -6,12 +6,11 @@ from typing import Any
 
 import numpy as np
 
-from . import _arguments, _dml, errors
-from ._classing import Label
-from ._encoders import Encoder
+from . import _arguments, errors
+from ._library import Call
 from ._linear_model import LinearModel
-from ._survey import Question, Survey, ask
 from .client import Arguments
+from .job import Result
 
 # Each family's power of the mean in its variance, and its links, of which the first is the default.
 FAMILIES: dict[str, tuple[float | None, tuple[str, ...]]] = {
@@ -39,22 +38,20 @@ class Ridge(LinearModel):
 
     def _arguments(self) -> Arguments:
         _arguments.not_negative("alpha", self.alpha)
-        return {"family": "gaussian", "link": "identity", "power": 0, "l2": float(self.alpha), "sandwich": True}
+        return {"family": "gaussian", "link": "identity", "power": 0, "alpha": float(self.alpha), "sandwich": True}
 
-    def _solve_with_hessian(
-        self, survey: Survey, args: Arguments, encoders: list[Encoder], values: Mapping[str, str]
-    ) -> None:
+    def _solve_with_hessian(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
         """ridge.dml needs only X'X, which jobs share and which partners can build by masked exchange.
 
         Only glm.dml settles columns that are constant, or that depend on each other.
         """
-        if (values["weight"], values["offset"]) != ("1", "0"):
-            return self._run_glm(survey, args, encoders, values)
+        if rows["weight"] or rows["offset"]:
+            return self._run_glm(call, rows, args)
         try:
-            self._run(survey, "ridge.dml", {"alpha": float(self.alpha)}, encoders, {"y": values["y"]})
+            return call.run("ridge", {**rows, "alpha": float(self.alpha)}, self.tolerance)
         except errors.NumericallyUnstable as unstable:
             try:
-                self._run_glm(survey, args, encoders, values)
+                return self._run_glm(call, rows, args)
             except errors.CrossSiteRows:
                 raise unstable from None
 
@@ -89,31 +86,19 @@ class LogisticRegression(LinearModel):
             raise ValueError(f'l1_ratio={self.l1_ratio!r} needs penalty="elasticnet", not {self.penalty!r}')
         if self.penalty is None and self.C not in (1, np.inf):
             raise ValueError(f"C={self.C!r} is the inverse of a penalty's strength, and penalty is None")
-        strength = 0.0 if self.penalty is None else 1 / self.C
-        return {"l1": strength * ratio, "l2": strength * (1 - ratio)}
+        return {} if self.penalty is None or self.C == np.inf else {"C": float(self.C), "l1_ratio": float(ratio)}
 
-    def _weights(self, survey: Survey, label: Label, weights: str) -> str:
-        if self.class_weight is None:
-            return weights
-        classes = f"(1 - {label.values})", label.values
-        if isinstance(self.class_weight, Mapping):
-            for name, weight in self.class_weight.items():
-                _arguments.one_of("a class in class_weight", name, label.classes)
-                _arguments.positive("a class's weight", weight)
-            factors = [self.class_weight.get(name, 1) for name in label.classes]
-        else:
-            totals = np.array([survey.rows - label.events, label.events])
-            if weights != "1":
-                totals = survey.run(ask(Question(_dml.cbind(f"colSums({weights} * {rows})" for rows in classes), 2)))
-            if not totals.all():
-                raise errors.ScriptError(f"sample_weight is 0 in every row of one class of '{label.name}'")
-            factors = list(totals.sum() / 2 / totals)
-        no, yes = (f"{_dml.number(factor)} * {rows}" for factor, rows in zip(factors, classes, strict=True))
-        return f"{weights} * ({no} + {yes})"
+    def _class_weights(self, classes: list[Any]) -> Arguments:
+        if not isinstance(self.class_weight, Mapping):
+            return {"balanced": self.class_weight == "balanced"}
+        for name, weight in self.class_weight.items():
+            _arguments.one_of("a class in class_weight", name, classes)
+            _arguments.positive("a class's weight", weight)
+        no, yes = (float(self.class_weight.get(name, 1)) for name in classes)
+        return {"non_event_weight": no, "event_weight": yes}
 
-    def _keep(self, label: Label | None) -> None:
+    def _finish_fit(self) -> None:
         """scikit-learn's classifiers have a leading axis, for the classes."""
-        super()._keep(label)
         for name in ("coef_", "coef_stderr_", "intercept_", "intercept_stderr_", "n_iter_"):
             setattr(self, name, np.array([getattr(self, name)]))
 
@@ -142,8 +127,7 @@ class GLM(LinearModel):
     def _has_classes(self) -> bool:
         return getattr(self, "family_", self.family) == "binomial"
 
-    def _keep(self, label: Label | None) -> None:
-        super()._keep(label)
+    def _finish_fit(self) -> None:
         self.family_, self.link_ = self.family, self._link
 
     def _arguments(self) -> Arguments:
@@ -160,7 +144,7 @@ class GLM(LinearModel):
             "family": self.family,
             "link": self._link,
             "power": float(self.power if power is None else power),
-            "l1": float(self.alpha * self.l1_ratio),
-            "l2": float(self.alpha * (1 - self.l1_ratio)),
+            "alpha": float(self.alpha),
+            "l1_ratio": float(self.l1_ratio),
             "per_row": True,
         }

@@ -11,8 +11,7 @@ from ._labels import table
 from ._linear_model import LinearModel
 from ._selection import Columns
 from ._snapshot import restarting
-from ._survey import Survey
-from .validation import RegressionValidation
+from .validation import RegressionValidation, judged
 
 MEASURES = {True: ("rows", "auc", "ks", "log_loss", "brier", "resolution"), False: ("rows", "r2", "rmse", "mae")}
 
@@ -47,42 +46,25 @@ def cross_validate(
 ) -> CrossValidation:
     """Fits a copy of the model, with its own bins and imputations, without each fold of `fold(cv, seed)`.
 
-    The folds' jobs run at once, so each site serves them from the same passes over its rows.
+    The folds are fitted in one job, so each site serves them from the same passes over its rows.
     """
     if not isinstance(model, LinearModel):
         raise TypeError(f"only a Ridge, a LogisticRegression or a GLM can be cross-validated, not {model!r}")
     _arguments.whole_number("cv", cv, 2)
     _arguments.whole_number("seed", seed, 0)
-    whole = model._survey(X, where)
+    call, split, numbers = model._call(X, where), f"fold({cv}, {seed})", range(1, cv + 1)
+    estimators = [type(model)(**model.get_params()) for _ in numbers]
+    estimators[0]._fit(estimators, call, y, columns, sample_weight, offset, split)
+    result = estimators[0]._measure(call, y, {"folds": split})
 
-    def rows(comparison: str, number: int) -> Survey:
-        condition = f"fold({cv}, {seed}) {comparison} {number}" + ("" if where is None else f" and ({where})")
-        return Survey(whole.snapshot, X, condition)
-
-    def fit(number: int) -> LinearModel:
-        return type(model)(**model.get_params())._fit(rows("!=", number), y, columns, sample_weight, offset)
-
-    def validate(fitted: LinearModel, number: int) -> Any:
+    def held_out(number: int) -> Any:
         try:
-            return fitted._validate(rows("==", number), y)
+            return judged(result, number, y)
         except errors.TooFewRows:
             return None
 
-    numbers = range(1, cv + 1)
-    with whole.snapshot.side_by_side(cv + 1) as side_by_side:
-        estimators = list(side_by_side.map(fit, numbers))
-        held_out = side_by_side.map(validate, estimators, numbers)
-        if estimators[0].across_sites_ and not estimators[0]._has_classes:
-            validations = list(held_out)
-            pooled = _combined(validations)
-        else:
-            for fitted in estimators:
-                fitted._require_scorable(whole)
-            selection = whole.selection
-            fold = selection.values(selection.variable(f"fold({cv}, {seed})"))
-            parts = [f"({fold} == {n}) * {fitted._scores(selection)}" for n, fitted in zip(numbers, estimators)]
-            pooled = estimators[0]._validate_scores(whole, selection.define(" + ".join(parts)), y, 10)
-            validations = list(held_out)
+    validations = list(map(held_out, numbers))
+    pooled = judged(result, 0, y) or _combined(validations)
     measures = MEASURES[estimators[0]._has_classes]
     folds = {name: [getattr(one, name, math.nan) for one in validations] for name in measures}
     return CrossValidation(table(folds, numbers), pooled, estimators)

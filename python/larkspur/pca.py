@@ -34,18 +34,14 @@ class PCA(Estimator):
         if self.n_components is not None:
             _arguments.whole_number("n_components", self.n_components, 1)
             args["k"] = self.n_components
-        survey = self._survey(X, where)
-        variables = [v for v in survey.selection.variables(columns) if columns is not None or v.kind != "text"]
+        call = self._call(X, where)
+        variables = [v for v in call.selection.variables(columns) if columns is not None or v.kind != "text"]
         if not variables:
             raise ValueError(f"every column of '{X}' is text: name those to be one-hot coded in `columns`")
         self._check_preparation(variables, has_classes=False)
-        encoders = self._prepare(survey, variables, None, chosen=columns is not None)
-        if not self._pairs_are_common(survey, encoders):
-            raise errors.TooFewRows(
-                "some lender has only a few rows in some pair of the columns' levels",
-                "Pool more levels with min_frequency, or leave out the text columns.",
-            )
-        result = self._run(survey, "pca.dml", args, encoders, {})
+        prepared = self._prepare(call, variables, columns is not None, {})
+        result, [encoders] = call.run("pca", prepared.args | args, self.tolerance), prepared.encoders
+        self._keep_fit(call.selection, result, encoders, *prepared.rows)
         self.components_ = result["components"]
         self.n_components_ = len(self.components_)
         self.explained_variance_ = result["variances"][:, 0]

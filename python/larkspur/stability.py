@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _arguments, errors
-from ._bins import ONLY_MISSING, Bin, Bins, check_bins, grouped, union
-from ._comparison import Cohort, hidden_shift, shared_bins, shift_within_cells, terms
+from ._bins import ONLY_MISSING, Bin, Bins, bin_arguments, listed_cells, warn_if_moved
+from ._comparison import Cohort, hidden_shift, shift_within_cells, terms
 from ._labels import Matrix
-from ._partition import partition_of
-from ._selection import Variable
+from ._library import Call, unpacked, unstacked
+from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
-from ._survey import Survey
+from .job import Result
 from .summaries import bin_table
 
 if TYPE_CHECKING:
@@ -51,29 +51,35 @@ def psi(
     bins: Bins = 10,
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
-    surveys = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset)
-    return compare(surveys, surveys[0].selection.variable(column), bins)
+    call, actual_rows, args = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset, bins)
+    variable = call.selection.variable(column)
+    if actual_rows is not None:
+        args["actual_columns"] = actual_rows.formula(variable.term, qualified=True)
+    return compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins)
 
 
 def cohorts(
-    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | None, actual_dataset: str | None
-) -> list[Survey]:
-    if expected == actual and actual_dataset in (None, dataset):
+    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | None, actual_dataset: str | None, bins: Bins
+) -> tuple[Call, Selection | None, dict[str, Any]]:
+    """The call, the second cohort if it is of another dataset, and the arguments of psi.dml that give both."""
+    is_same = actual_dataset in (None, dataset)
+    if expected == actual and is_same:
         raise ValueError("give two cohorts to compare, as in expected='year < 2020', actual='year >= 2020'")
-    return [Survey(snapshot, dataset, expected), Survey(snapshot, actual_dataset or dataset, actual)]
+    call, before = Call(snapshot, dataset), Selection(snapshot.catalog, dataset, expected)
+    after = Selection(snapshot.catalog, actual_dataset or dataset, actual)
+    args = {"expected": before.cohort(), "actual": after.cohort(qualified=not is_same), **bin_arguments(bins)}
+    call.selection.datasets_read |= {after.dataset.name, *before.datasets_read, *after.datasets_read}
+    return call, None if is_same else after, args
 
 
-def compare(surveys: list[Survey], variable: Variable, bins: Bins) -> Stability:
-    """Beside the counts of the two cohorts' histograms, it asks only what their large bins are made of."""
-    check_bins(bins)
-    with surveys[0].snapshot.side_by_side(len(surveys)) as both:
-        sides = list(both.map(lambda s: s.run(partition_of(s, variable)), surveys))
-    compared = [Cohort(survey, survey.selection.values(variable), cells) for survey, cells in zip(surveys, sides)]
-    shared, counts = shared_bins(compared)
+def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
+    """Reads what psi.dml wrote."""
     if not np.array_equal(bins, 1):
-        _require_resolution(compared, variable, shared, counts)
-    groups = grouped(shared, counts[0].tolist(), bins)
-    before, after = counts = np.column_stack([counts[:, group].sum(axis=1) for group in groups])
+        tables = (map(listed_cells, unstacked(unpacked(result[name])).values()) for name in ("partitions", "makeup"))
+        _require_resolution(list(map(Cohort, *tables)), *_counted(result["shared"]))
+    merged, counts = _counted(result["bins"])
+    warn_if_moved(bins, merged)
+    before, after = counts
     expected, actual = counts / counts.sum(axis=1, keepdims=True)
     parts = terms(counts, counts.sum(axis=1))
     frame = {
@@ -83,17 +89,22 @@ def compare(surveys: list[Survey], variable: Variable, bins: Bins) -> Stability:
         "actual": actual,
         "psi": parts,
     }
-    merged = [union(shared[group]) for group in groups]
     return Stability(bin_table(variable, merged, frame), float(parts.sum()), float(expected.max()))
 
 
-def _require_resolution(compared: list[Cohort], variable: Variable, shared: list[Bin], counts: Matrix) -> None:
+def _counted(output: Matrix) -> tuple[list[Bin], Matrix]:
+    """The bins, and a row of counts for each cohort."""
+    cells = listed_cells(unpacked(output))
+    return [cell.bin for cell in cells], np.array([(cell.count, cell.events) for cell in cells]).T
+
+
+def _require_resolution(compared: list[Cohort], shared: list[Bin], counts: Matrix) -> None:
     """A small index must mean that the cohorts are alike, and not that their bins had to be merged."""
     rows = counts.sum(axis=1)
     index = terms(counts, rows).sum()
     if np.isinf(index):
         return
-    least = index + max(hidden_shift(compared, shared, counts), shift_within_cells(compared, variable, shared, counts))
+    least = index + max(hidden_shift(compared, shared, counts), shift_within_cells(compared, shared, counts))
     if least > max(2 * index, NO_SHIFT):
         problem = "where the cohorts overlap, some lender has too few rows to count"
         raise errors.TooFewRows(f"the index is {least:.2g} or more, but {problem}", REMEDY)

@@ -8,12 +8,12 @@ import numpy as np
 import pandas as pd
 import pytest
 from larkspur import LogisticRegression, Ridge, errors
-from larkspur._survey import Survey
 from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.cluster import running_cluster
 from ...harness.command import ROOT
 from .credit import members
+from .overhear import calls_of
 from .points import score_by_table
 from .test_models import FAMILY, reference
 
@@ -143,32 +143,21 @@ def test_a_bin_that_is_refused_joins_its_neighbour_in_risk(client, column, where
 
 
 @pytest.mark.parametrize("column", ["status", "channel"])
-def test_no_level_is_counted_by_class_at_a_lender_that_must_merge_it(client, column, monkeypatch):
-    counted, totals = [], larkspur._risk.Outcome.totals
-    monkeypatch.setattr(
-        larkspur._risk.Outcome, "totals", lambda *given: counted.append(given[1].where) or totals(*given)
-    )
+def test_no_level_is_counted_by_class_at_a_lender_that_must_merge_it(client, column):
     client.woe("loans", column, "bad")
-    assert counted == {"status": ["site('large')"], "channel": []}[column]
+    counted_at = [rows.tolist() for rows in calls_of(client, "classTotals", "siteRows(member)")]
+    assert counted_at == {"status": [[[LARGE]]], "channel": []}[column]
 
 
 def test_a_level_with_few_rows_joins_the_next_in_order(client):
     assert list(client.histogram("loans", "grade").index) == ["A", "B", "F | G"]
 
 
-def test_ranking_the_levels_for_a_flags_mean_does_not_count_its_few_zeros(client, monkeypatch):
-    heard, answer = [], Survey.answer
-
-    def overheard(survey, questions):
-        answers = answer(survey, questions)
-        heard.extend(np.concatenate(answers))
-        return answers
-
-    monkeypatch.setattr(Survey, "answer", overheard)
+def test_ranking_the_levels_for_a_flags_mean_does_not_count_its_few_zeros(client):
     table = client.means("loans", "paid", by="status")
     assert_allclose(table.paid, [LOANS.paid[rows].mean() for rows in members(LOANS.status, table)], rtol=1e-9)
-    worst = LOANS[:LARGE].query('status == "worst"').paid
-    assert not {worst.count(), worst.sum()} <= set(heard)
+    counted_at = calls_of(client, "classTotals", "siteRows(member)")
+    assert not counted_at and calls_of(client, "sampledRates", "siteRows(member)")
 
 
 STRANGERS = pd.DataFrame(

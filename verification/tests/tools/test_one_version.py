@@ -8,7 +8,6 @@ import numpy as np
 import pandas as pd
 import pytest
 from larkspur import LogisticRegression, Ridge, errors
-from larkspur._snapshot import Snapshot
 
 from ...harness.cluster import running_cluster
 
@@ -63,7 +62,7 @@ def test_folds_are_fitted_and_validated_on_one_version(cluster, publish):
     fits = count(1)
 
     def relabel(result):
-        if "coefficients" in result and next(fits) == 2:
+        if "coefficients" in result and next(fits) == 1:
             publish(FIRST.assign(y=1 - FIRST.y))
 
     model = LogisticRegression(client=after_each(larkspur.connect(cluster.folder), "run", relabel))
@@ -72,9 +71,8 @@ def test_folds_are_fitted_and_validated_on_one_version(cluster, publish):
 
 def test_a_score_is_not_taken_from_a_later_version(cluster, publish):
     model = LogisticRegression(client=larkspur.connect(cluster.folder)).fit("loans", "y", ["x"])
-    expected, jobs = model.score("loans", "y"), count(1)
-    # Two jobs check and count the label, and the third is the score's own.
-    after_each(model.client, "run", lambda _: next(jobs) == 2 and publish(WIDER))
+    expected, calls = model.score("loans", "y"), count(1)
+    after_each(model.client, "datasets", lambda _: next(calls) == 1 and publish(WIDER))
     assert model.score("loans", "y") == pytest.approx(expected, rel=1e-9)
 
 
@@ -83,15 +81,3 @@ def test_a_call_that_is_always_overtaken_fails_by_name(cluster, publish):
     client = after_each(larkspur.connect(cluster.folder), "run", lambda _: publish(FIRST.assign(x=X + next(shifts))))
     with pytest.raises(errors.VersionUnavailable, match="north published new data during this call"):
         Ridge(client=client).fit("loans", "y", ["x"])
-
-
-def test_an_interrupt_cancels_the_jobs_of_a_calls_other_threads(cluster):
-    client, submitted = larkspur.connect(cluster.folder), threading.Event()
-    snapshot = Snapshot(after_each(client, "submit", lambda _: submitted.set()))
-    long = 'x = read("loans")[, 1]\nw = 0\nfor (i in 1:15000) w = w + 0.01 + mean(sin(x + w)) / 1000\nwrite(w, "w")'
-    with pytest.raises(KeyboardInterrupt), snapshot.side_by_side(1) as threads:
-        threads.submit(snapshot.run, long, ["loans"])
-        assert submitted.wait(120)
-        raise KeyboardInterrupt
-    with pytest.raises(errors.Cancelled):
-        client.jobs(limit=1)[0].result()

@@ -353,7 +353,10 @@ def test_a_weight_of_one_changes_no_standard_error(client):
 
 @pytest.fixture
 def without_hessian(monkeypatch):
-    monkeypatch.setattr(larkspur._estimator.Estimator, "_pairs_are_common", lambda *_: False)
+    prepare = larkspur._estimator.Estimator._prepare
+    monkeypatch.setattr(
+        larkspur._estimator.Estimator, "_prepare", lambda *given: prepare(*given)._replace(pairs_are_common=False)
+    )
 
 
 def test_a_fit_without_a_hessian_refuses_columns_that_depend_on_each_other(client, without_hessian):

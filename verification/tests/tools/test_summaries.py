@@ -10,6 +10,7 @@ from scipy.stats import ks_2samp
 from sklearn.metrics import roc_auc_score
 
 from .credit import BAD, members
+from .overhear import calls_of
 
 
 def fewest(pooled, rows) -> float:
@@ -117,14 +118,14 @@ def test_no_two_counts_of_a_column_differ_by_a_few_rows_at_a_lender(lenders, poo
         assert min(fewest(pooled, rows & (frame.Status == status)) for rows in pieces(labelled)) >= 50
 
 
-def test_trying_bins_releases_no_count(lenders, pooled, monkeypatch):
+def test_trying_bins_releases_no_count(lenders, pooled):
     """Beside the reported bins, the counts that were asked for on the way must also cut no small piece."""
-    counted, ask = [], larkspur._partition._count
-    monkeypatch.setattr(larkspur._partition, "_count", lambda values, bins: counted.extend(bins) or ask(values, bins))
     lenders.describe("credit_data", "Price", percentiles=[0.03, 0.5, 0.51])
+    counted = calls_of(lenders, "counted", 'bins[, "lower":"upper"]')
     lenders.histogram("credit_data", "Price")
+    counted += calls_of(lenders, "counted", 'bins[, "lower":"upper"]')
     price = pooled["credit_data"].Price
-    edges = sorted({edge for part in counted for edge in (part.lower, part.upper)})
+    edges = np.unique(np.vstack(counted))
     assert min(fewest(pooled, (price > a) & (price <= b)) for a, b in zip(edges, edges[1:])) >= 50
 
 

@@ -138,6 +138,9 @@ public final class Namespace {
         return switch (function + "/" + count) {
             case "fold/2" -> RowExpr.of(foldOf(call), List.of(place()));
             case "site/1" -> place().heldBy(List.of(siteOf(first)));
+            // A further operand is a column of another dataset, whose rows are meant.
+            case "fold/3" -> RowExpr.of(foldOf(call), List.of(placeOf(call.operand(2))));
+            case "site/2" -> placeOf(call.operand(1)).heldBy(List.of(siteOf(first)));
             case "fillna/2" -> {
                 Variable filled = one(first);
                 yield filled.recipe().map(UnaryOp.IS_NAN).choose(beside(filled, call.operand(1)), numberOf(filled));
@@ -210,6 +213,13 @@ public final class Namespace {
     /** A column that stands for the main dataset's rows. */
     private RowExpr place() {
         return column(main, null).getFirst().recipe();
+    }
+
+    private RowExpr placeOf(Formula column) {
+        if (!(column instanceof Formula.Name)) {
+            throw mistake("fold and site take a column's name as their last operand");
+        }
+        return one(column).recipe();
     }
 
     private static RowOp.RandomFold foldOf(Formula.Call call) {

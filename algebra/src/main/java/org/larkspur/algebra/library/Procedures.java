@@ -17,6 +17,9 @@ public final class Procedures {
 
     private static final String INCLUDE = Signature.MARK + "include ";
 
+    /** What follows this line makes a script of a part by itself, and is not included. */
+    private static final String STANDALONE = "(?s)" + Signature.MARK + "standalone\n.*";
+
     /** By name, each with the parts that it includes. */
     public static final SortedMap<String, String> TEXTS = load();
 
@@ -44,7 +47,7 @@ public final class Procedures {
             String parts = own.lines()
                     .filter(line -> line.startsWith(INCLUDE))
                     .flatMap(line -> Parameter.wordsOf(line.substring(INCLUDE.length())).stream())
-                    .map(part -> "\n" + file("parts/" + part + ".dml"))
+                    .map(part -> "\n" + file("parts/" + part + ".dml").replaceFirst(STANDALONE, ""))
                     .collect(Collectors.joining());
             texts.put(name, own + parts);
         }

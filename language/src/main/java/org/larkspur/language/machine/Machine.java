@@ -32,6 +32,7 @@ import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Value;
 
@@ -259,6 +260,7 @@ final class Machine {
         return Items.of(IntStream.rangeClosed(1, Math.min(matrix.rows(), Items.MAX_TOTAL + 1))
                         .mapToObj(Central::integer)
                         .map(row -> Slices.read(graph, matrix, new Span.Between(row, row), new Span.All()))
+                        .map(new Labels(List.of(), matrix.labels().cols())::on)
                         .toList())
                 .values();
     }

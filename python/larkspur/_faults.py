@@ -1,0 +1,143 @@
+"""Puts what the library's procedures find wrong into the terms of the analyst's call."""
+
+from collections.abc import Mapping
+
+from . import _arguments
+from ._selection import Selection, Variable
+from .errors import LarkspurError, NumericallyUnstable, ScriptError, TooFewRows
+
+ROLES = {"the label": "the label ", "the weight": "sample_weight ", "the offset": "offset "}
+REMEDIES = {
+    "NARROW_FILTER": "Each lender needs 50 rows, or none, on either side of every condition. Widen `where`.",
+    "DOMINATED_CELL": "One or two rows outweigh the rest at that lender. Try winsorize=0.01, or a logarithm.",
+    "NEARLY_CONSTANT": "All but a few of that lender's rows have one value. Leave the column out, or widen `where`.",
+}
+UNSTABLE = (
+    "Some columns may depend on others, or a level may have only one class of the label. "
+    "Leave one out of `columns`, raise `min_frequency`, add a penalty, or loosen `tolerance`."
+)
+
+
+def put_in_own_terms(error: LarkspurError, selection: Selection) -> None:
+    """The analyst did not write the script, so an error names the call's arguments in place of a line."""
+    if error.line is None:
+        return
+    cohort = f" where {selection.where}" if selection.where else ""
+    error.message += f" (in '{selection.dataset.name}'{cohort})"
+    error.line = error.source = None
+    if isinstance(error, TooFewRows):
+        error.hint = REMEDIES.get(error.refusal.get("rule", ""), "Widen `where`, or leave that column out.")
+        if site := error.refusal.get("site"):
+            error.hint += f' Or leave that lender out, with consortium.without("{site}").'
+    elif isinstance(error, NumericallyUnstable):
+        error.hint = UNSTABLE
+    elif isinstance(error, ScriptError):
+        error.hint = None
+
+
+def error(
+    subject: str, problem: str, detail: str, variables: Mapping[str, Variable], where: str | None
+) -> LarkspurError | None:
+    match subject, problem:
+        case "the cohort", "is empty":
+            return ScriptError(f"the cohort is empty: no row has {where or 'its condition'}")
+        case "the columns", "have a rare pair of levels":
+            return TooFewRows(
+                "some lender has only a few rows in some pair of the columns' levels",
+                "Pool more levels with min_frequency, or leave out the text columns.",
+            )
+        case "the score", "has missing values":
+            return ScriptError("some rows have no score", "Leave them out with notna(...) in `where`.")
+        case "the score", "picks out a few rows":
+            return TooFewRows("a part of the prediction picks out only a few rows at some lender", "Widen the cohorts.")
+        case "the score", "is lost to infinite values":
+            remedy = 'Leave them out, as with "notna(ratio / 1)" in `where`.'
+            return ScriptError("some rows have infinite values that leave them no score", remedy)
+    if subject not in variables:
+        return None
+    of_role = _of_role(ROLES[subject], variables[subject], problem, where) if subject in ROLES else None
+    return of_role or _of_column(variables[subject], problem, detail)
+
+
+def unfilled(variable: Variable) -> str:
+    return f"'{variable.name}' has missing values, and this model has nothing to fill them with"
+
+
+def warn(variable: Variable, problem: str, detail: str) -> None:
+    if problem == "had its levels merged by their order":
+        _arguments.warn(
+            f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
+            "estimated across the sites. Check the bins, or group the levels in an expression of your own."
+        )
+    elif problem == "is not clipped":
+        _arguments.warn(
+            f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "
+            "there. Raise winsorize, widen `where`, or give limits of your own, as in "
+            f'"min(max({variable.expression}, <low>), <high>)".'
+        )
+
+
+def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> LarkspurError | None:
+    name, expression = variable.name, variable.expression
+    match problem:
+        case "has missing values":
+            return ScriptError(f"{role}'{name}' {problem}", variable.hint_to_filter)
+        case "has infinite values":
+            return ScriptError(f"{role}'{name}' {problem}", f'Add "notna(({expression}) / 1)" to `where`.')
+        case "has negative values":
+            return ScriptError(f"{role}'{name}' {problem}")
+        case "is 0 in every row":
+            return ScriptError(f"every weight is 0 in '{name}'")
+        case "has a class without weight":
+            return ScriptError(f"sample_weight is 0 in every row of one class of '{name}'")
+        case "does not have two classes":
+            return ScriptError(
+                f"the labels must be {' or '.join(map(repr, variable.classes))}, with some of each, in '{name}'",
+                f"If it is coded otherwise, give a condition as the label, such as '{expression} == 2'.",
+            )
+        case "has a few non-events" | "has a few events":
+            scarce, cohort = variable.classes[problem == "has a few events"], f" where {where}" if where else ""
+            return TooFewRows(
+                f"some lender has only a few rows in which {name} is {scarce!r}{cohort}",
+                "Each lender needs 50 of each class, or none. Widen `where`, or use fewer folds.",
+            )
+    return None
+
+
+def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
+    name, expression = variable.name, variable.expression
+    match problem:
+        case "has missing values":
+            return ScriptError(f"'{name}' {problem}", 'Give impute="mean", or filter them out.')
+        case "has missing values, and no fill":
+            return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=<a number>.")
+        case "has infinite values":
+            return ScriptError(
+                f"'{name}' {problem}",
+                f'To count them as missing, give "({expression}) / 1" in its place. '
+                'Or give encoding="woe" or "onehot", which put them in the outermost bins.',
+            )
+        case "picks out a few rows":
+            return TooFewRows(
+                f"a part of the expression '{name}' picks out only a few rows at some lender",
+                "A condition that multiplies, and fillna of a derived value, need 50 rows or none on either side. "
+                'Widen that condition, leave the gaps to `impute`, or bound the argument, as in "log(max(x, 1))".',
+            )
+        case "has a few gaps that cannot be filled":
+            return TooFewRows(
+                f"'{name}' is missing or infinite in only a few rows at some lender, which a fill would pick out",
+                'Fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". '
+                'Or give encoding="woe" or "onehot", which put those rows in a bin with others.',
+            )
+        case "has too few rows for a fill":
+            return TooFewRows(
+                f"'{name}' has missing values, and some lender has too few rows to learn a fill from",
+                f'Give impute=<a number>, or "fillna({expression}, <a number>)", or widen `where`.',
+            )
+        case "is too small":
+            remedy = f'Scale it, as in "({expression}) / {float(detail):.0e}".'
+            return NumericallyUnstable(f"the values of '{name}' are too small to be squared", remedy)
+        case "varies in its last digits":
+            remedy = f'Leave it out of `columns`, or centre it, as in "({expression}) - {float(detail):.15g}".'
+            return NumericallyUnstable(f"the values of '{name}' differ only in their last digits", remedy)
+    return ScriptError(f"'{name}' {problem}")

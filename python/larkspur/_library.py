@@ -1,0 +1,102 @@
+"""Calls the library's procedures on one cohort, and reads the tables that they write."""
+
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from . import _dml, _faults, errors
+from ._labels import Matrix
+from ._selection import Selection, Variable
+from ._snapshot import Snapshot
+from .job import Result
+
+COLUMNS_IN_A_JOB = 32
+
+FINDING = re.compile(r"(column \d+|the \w+): (.*?)(?:, at (.*))?")
+"""How a procedure states a fault or a warning: its subject, the problem, and perhaps a detail."""
+
+
+class Call:
+    """One call of the client. It remembers which variable each argument stands for, to name it in a message."""
+
+    def __init__(self, snapshot: Snapshot, dataset: str, where: str | None = None) -> None:
+        self.snapshot = snapshot
+        self.selection = Selection(snapshot.catalog, dataset, where)
+        self._subjects: dict[str, Variable] = {}
+
+    def columns(self, variables: Sequence[Variable], positions: Iterable[int] | None = None) -> str:
+        """The argument `columns`. With `positions`, the variables have those places in another list."""
+        numbered = zip(positions or range(1, len(variables) + 1), variables, strict=True)
+        self._subjects |= {f"column {position}": variable for position, variable in numbered}
+        return ", ".join(self.selection.formula(variable.term) for variable in variables)
+
+    def column(self, role: str, variable: Variable | str | None) -> str | None:
+        """An argument such as the label."""
+        if variable is None:
+            return None
+        self._subjects[f"the {role}"] = variable if isinstance(variable, Variable) else self.selection.variable(variable)
+        return self.selection.formula(self._subjects[f"the {role}"].term)
+
+    def label(self, name: str, has_classes: bool = True) -> dict[str, Any]:
+        """The arguments that give a label."""
+        variable = self.selection.variable(name)
+        args: dict[str, Any] = {"label": self.column("label", variable)}
+        if has_classes and len(variable.classes) != 2:
+            example = f'{variable.expression} == "{next(iter(variable.classes), "")}"'
+            raise ValueError(
+                f"the label '{name}' has {len(variable.classes)} levels, not 2: say which is the event, as in '{example}'"
+            )
+        if has_classes and variable.kind == "text":
+            args["non_event"], args["event"] = map(_dml.level_id, variable.classes)
+        return args
+
+    def run(self, procedure: str, args: Mapping[str, Any], tolerance: float | None = None) -> Result:
+        """An argument that is None is left out."""
+        selection = self.selection
+        args = {"data": selection.dataset.name, "where": selection.cohort()} | dict(args)
+        given = {name: value for name, value in args.items() if value is not None}
+        try:
+            result = self.snapshot.run(f"library:{procedure}", selection.datasets_read, given, tolerance=tolerance)
+        except errors.LarkspurError as error:
+            found = FINDING.fullmatch(error.message)
+            if found and (fault := _faults.error(found[1], found[2], found[3], self._subjects, selection.where)):
+                fault.job_id = error.job_id
+                raise fault from None
+            _faults.put_in_own_terms(error, selection)
+            raise
+        for variable, problem, detail in self.findings(result):
+            _faults.warn(variable, problem, detail)
+        return result
+
+    def run_by_columns(
+        self, procedure: str, variables: Sequence[Variable], args: Mapping[str, Any]
+    ) -> Iterator[tuple[Sequence[Variable], Result]]:
+        """One job, unless there are so many columns that their searches might pass a job's limit on aggregates."""
+        for start in range(0, len(variables), COLUMNS_IN_A_JOB):
+            some = variables[start : start + COLUMNS_IN_A_JOB]
+            yield some, self.run(procedure, {"columns": self.columns(some), **args})
+
+    def findings(self, result: Result) -> list[tuple[Variable, str, str]]:
+        """The warnings that a procedure printed, in the order of the columns."""
+        found = [match for line in dict.fromkeys(result.printed) if (match := FINDING.fullmatch(line))]
+        return [(one, match[2], match[3]) for name, one in self._subjects.items() for match in found if match[1] == name]
+
+
+def packed(table: Matrix) -> Matrix:
+    """As tables.dml does."""
+    kinds = np.isnan(table) + 2 * (table == np.inf) + 3 * (table == -np.inf)
+    return np.vstack([np.where(kinds == 0, table, 0), kinds])
+
+
+def unpacked(both: Matrix) -> Matrix:
+    values, kinds = np.split(both, 2)
+    table: Matrix = np.choose(kinds.astype(int), [values, np.nan, np.inf, -np.inf])
+    return table
+
+
+def unstacked(table: Matrix) -> dict[int, Matrix]:
+    """The parts of a table, by their number in its last column."""
+    parts = np.split(table, np.flatnonzero(np.diff(table[:, -1])) + 1)
+    return {int(part[0, -1]): part[:, :-1] for part in parts}
