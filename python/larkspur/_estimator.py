@@ -105,9 +105,11 @@ class Estimator(Preparation):
         self._offsets: list[Encoder] = []
 
     def _prepare(self, call: Call, variables: list[Variable], chosen: bool, args: Mapping[str, Any]) -> Prepared:
+        result = call.run("prepare", {"columns": call.columns(variables), **self._preparation(variables), **args})
+        return self._prepared(call, variables, chosen, result)
+
+    def _prepared(self, call: Call, variables: list[Variable], chosen: bool, result: Result) -> Prepared:
         """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
-        columns = call.columns(variables)
-        result = call.run("prepare", {"columns": columns, **self._preparation(variables), **args})
         is_empty = "model_encoding" not in result
         blank, refused = (
             ", ".join(f"'{variable.name}'" for variable, found, _ in call.findings(result) if found == problem)
@@ -128,7 +130,7 @@ class Estimator(Preparation):
         encoders = encoders_in(result, variables)
         for encoder in (encoder for own in encoders for encoder in own if isinstance(encoder, Binned)):
             warn_if_moved(self._bins(encoder.variable), encoder.bins)
-        handed = {"columns": columns, "model": f"job:{result.job_id}"}
+        handed = {"columns": call.columns(variables), "model": f"job:{result.job_id}"}
         return Prepared(handed, encoders, list(map(round, result["rows"].flat)), bool(result["model_pairs"].all()))
 
     def _keep_fit(self, selection: Selection, result: Result, encoders: list[Encoder], rows: int) -> None:

@@ -74,13 +74,19 @@ class LinearModel(Estimator):
         _require_number(selection, "the label", None if self._has_classes else y)
         _require_number(selection, "sample_weight", sample_weight)
         _require_number(selection, "offset", offset)
-        rows = {"weight": call.column("weight", sample_weight), "offset": call.column("offset", offset), "folds": folds}
+        rows = {"weight": call.column("weight", sample_weight), "offset": call.column("offset", offset)}
         rows |= call.label(y, self._has_classes)
         label = selection.variable(y)
         args |= self._class_weights(label.classes)
 
-        prepared = self._prepare(call, variables, columns is not None, {**rows, "classes": self._has_classes})
-        result = self._solve(call, rows | prepared.args, args, prepared.pairs_are_common)
+        to_prepare = {**rows, "classes": self._has_classes}
+        if folds is None:
+            prepared = self._prepare(call, variables, columns is not None, to_prepare)
+            result = self._solve(call, rows | prepared.args, args, prepared.pairs_are_common)
+        else:
+            to_prepare |= {"folds": folds, "columns": call.columns(variables), **self._preparation(variables)}
+            result = self._solve(call, to_prepare, args, pairs_are_common=True)
+            prepared = self._prepared(call, variables, columns is not None, result)
         last = 0
         for member, (model, encoders, count) in enumerate(zip(models, prepared.encoders, prepared.rows, strict=True)):
             model._offsets = [] if offset is None else [Numeric(selection.variable(offset), math.nan)]
@@ -255,8 +261,9 @@ class LinearModel(Estimator):
         return self._run_glm(call, rows, args)
 
     def _run_glm(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
+        procedure = "crossfit" if "folds" in rows else "glm"
         try:
-            return call.run("glm", {**rows, **args, "tolerance": self.tolerance}, self.tolerance)
+            return call.run(procedure, {**rows, **args, "tolerance": self.tolerance}, self.tolerance)
         except errors.ScriptError as error:
             if UNDETERMINED in error.message:
                 raise errors.NumericallyUnstable(UNDETERMINED, UNSTABLE, job_id=error.job_id) from None

@@ -48,6 +48,8 @@ class Ridge(LinearModel):
         if rows["weight"] or rows["offset"]:
             return self._run_glm(call, rows, args)
         try:
+            if "folds" in rows:
+                return call.run("crossfit", {**rows, "alpha": float(self.alpha), "ridge": True}, self.tolerance)
             return call.run("ridge", {**rows, "alpha": float(self.alpha)}, self.tolerance)
         except errors.NumericallyUnstable as unstable:
             try:
