@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.site.policy.Probe;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,15 @@ record DecodedWork(
         }
         long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
         return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, keptColumns, recalls);
+    }
+
+    /** The same work, charged also for what the site asks itself beside it. */
+    DecodedWork payingFor(List<Probe> probes) {
+        if (probes.isEmpty()) {
+            return this;
+        }
+        DecodedWork own = of(new Work(probes.stream().<Fragment>map(Probe::sums).toList(), Set.of()), 0);
+        return new DecodedWork(work, lineages, datasets, resultCells, Math.min(bytes + own.bytes, WorkMemory.LARGEST_STEP), planBytes + own.planBytes, keptColumns, recalls);
     }
 
     /** Its steps, and a third copy of their ranges, which is cut into rows for the pass. */

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.site.policy.Probe;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,6 +50,11 @@ record Permit(
             }
         }
         return screenUnder(policy.approvals()).objection();
+    }
+
+    /** Those that this step must carry. */
+    List<Probe> probes() {
+        return script.unpassed(screenUnder(approvals));
     }
 
     private Screen screenUnder(Approvals now) {

@@ -52,7 +52,9 @@ final class ArgumentRules {
     static Screen screen(Signature signature, Map<String, Object> args, SitePolicy policy, List<Holding> holdings) {
         ArgumentRules rules = new ArgumentRules(policy, holdings, String.valueOf(args.get(Signature.DATA)));
         try {
-            signature.match(args).forEach(rules::judge);
+            Map<Parameter, Object> given = signature.match(args);
+            given.forEach(rules::judge);
+            rules.requireOneDesign(given);
             rules.segments.probe().ifPresent(rules.probes::add);
         } catch (Denial denial) {
             return new Screen.Shut(denial.refusal);
@@ -108,6 +110,27 @@ final class ArgumentRules {
                         .allMatch(own -> origin.sites().contains(own.site().name())),
                 Refusal.TYPED_IN);
         Denial.unless(origin.round(), Refusal.NOT_ROUND);
+    }
+
+    /** A coordinator holds a model to its own {@code columns}. Any further list must be those again, of another dataset. */
+    private void requireOneDesign(Map<Parameter, Object> given) {
+        if (given.keySet().stream().anyMatch(parameter -> parameter.type() == Parameter.Type.MODEL_OF)) {
+            Set<List<Object>> designs = new HashSet<>();
+            given.forEach((parameter, value) -> {
+                if (parameter.type() == Parameter.Type.COLUMNS) {
+                    designs.add(parameter.formulas(value).stream().filter(names::concerns).flatMap(Formula::parts).map(this::withoutDataset).toList());
+                }
+            });
+            Denial.unless(designs.size() <= 1, Refusal.TYPED_IN);
+        }
+    }
+
+    private Object withoutDataset(Formula part) {
+        return switch (part) {
+            case Formula.Name name -> names.all(name).stream().map(variable -> variable.column().name()).toList();
+            case Formula.Call call -> call.function();
+            case Formula.Literal _, Formula.Quoted _ -> part;
+        };
     }
 
     /** None of these equals another, or a stored column, on all rows but a few. A clip or an absolute value may. */

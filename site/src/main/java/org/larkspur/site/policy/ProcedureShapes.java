@@ -151,7 +151,7 @@ final class ProcedureShapes implements Screen {
                 };
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {
-                    case ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER -> true;
+                    case ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER, AND -> true;
                     case MIN, MAX -> signature.curves();
                     case MODULO, INTEGER_DIVIDE -> false;
                     default -> signature.comparisons();
