@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.jobs.JobRequest;
 
@@ -38,7 +39,9 @@ record JobBody(JobRequest request, String requestId) {
             }
         });
         String script = text(body.path("script"), "script", MAX_SCRIPT_CHARACTERS);
-        SortedMap<String, Object> args = entries(body, "args", JobBody::argument);
+        // A procedure's lists of columns and its models are long.
+        int longest = Procedures.TEXTS.containsValue(Procedures.expand(script)) ? MAX_BYTES : MAX_TEXT_CHARACTERS;
+        SortedMap<String, Object> args = entries(body, "args", (name, value) -> argument(name, value, longest));
         Map<String, String> force = entries(body, "force", (name, value) -> text(value, name, MAX_NAME_CHARACTERS));
         return new JobBody(
                 new JobRequest(
@@ -81,7 +84,7 @@ record JobBody(JobRequest request, String requestId) {
         return entries;
     }
 
-    private static Object argument(String name, JsonNode value) {
+    private static Object argument(String name, JsonNode value, int longest) {
         if (value.isIntegralNumber() && value.canConvertToLong()) {
             return value.longValue();
         }
@@ -92,7 +95,7 @@ record JobBody(JobRequest request, String requestId) {
             return value.booleanValue();
         }
         if (value.isTextual()) {
-            return text(value, name, MAX_TEXT_CHARACTERS);
+            return text(value, name, longest);
         }
         throw Rejection.malformed("the argument '" + name + "' must be a finite number, a boolean or a string");
     }

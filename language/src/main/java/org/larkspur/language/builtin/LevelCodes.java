@@ -61,6 +61,7 @@ public final class LevelCodes {
                 requireCode(call, call.value("target"), call.value("pattern"));
                 yield List.of();
             }
+            case "siteRows", "atSite", "is.local", "localCohort", "foldCombinations" -> List.of();
             case "is.na", "isNA", "is.nan", "isNaN", "is.infinite", "isInf", "is.element" -> List.of();
             case "write", "print", "toString", "ifRefused", "as.scalar", "castAsScalar" -> List.of();
             case "as.matrix" -> Conversions.unwrapped(call.value("x")) instanceof Items ? call.all() : List.of();
@@ -71,7 +72,7 @@ public final class LevelCodes {
             }
             case "<", "<=", ">", ">=", "min", "max", "pmin", "pmax" -> ranked(call);
             case "ifelse" -> List.of(call.value("test"));
-            case "removeEmpty" -> call.optional("select").stream().toList();
+            case "removeEmpty", "subset" -> call.optional("select").stream().toList();
             case "%*%" -> choosesRows(call) ? List.of() : call.all();
             case "table", "ctable" -> call.all().subList(2, call.all().size());
             case "aggregate" ->
