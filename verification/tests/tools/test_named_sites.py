@@ -108,10 +108,11 @@ def test_a_site_may_demand_more_lenders_and_a_partner_is_not_one(three):
 
 
 def test_a_procedure_keeps_to_the_named_sites_and_does_not_run_on_one_alone(three):
+    args = {"data": "loans", "columns": "c1"}
     with policy_with(three, "east", scripts=["library"]):
-        counted = expect.completes(three.run("library:count", {"data": "loans"}, sites=TWO))
+        counted = expect.completes(three.run("library:count", args, sites=TWO))
         assert [count.item() for count in counted.outputs.values()] == [900]
-        assert "more lenders" in three.run("library:count", {"data": "loans"}, sites=["east"]).error["message"]
+        assert "more lenders" in three.run("library:count", args, sites=["east"]).error["message"]
 
 
 def test_the_command_names_sites_on_a_cluster_and_on_pooled_files(three, tmp_path):
