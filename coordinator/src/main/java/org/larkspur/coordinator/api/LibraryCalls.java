@@ -46,7 +46,7 @@ record LibraryCalls(Jobs jobs) {
                                 .text());
             }
         }
-        return new JobRequest(new Submission(asked.analyst(), script, args), request.options());
+        return new JobRequest(new Submission(asked.analyst(), script, args, asked.sites()), request.options());
     }
 
     private Model modelOf(String id, Parameter parameter, Submission asked) throws IOException, InterruptedException {
@@ -99,6 +99,9 @@ record LibraryCalls(Jobs jobs) {
         if (procedures.stream().map(Procedures.TEXTS::get).noneMatch(fit.script()::equals)) {
             throw unusable("'%s' must come from this library's %s"
                     .formatted(parameter.name(), String.join(" or ", procedures)));
+        }
+        if (parameter.terms().contains("where") && !fit.sites().equals(asked.sites())) {
+            throw unusable("'" + parameter.name() + "' comes from a job of other sites");
         }
         for (String name : Stream.concat(
                         Stream.of("columns"), parameter.terms().stream().skip(procedures.size() + 1L))

@@ -172,7 +172,7 @@ public final class Approver {
                                 3 * old.rows(),
                                 old.meanKey(),
                                 old.meanKeyRest(),
-                                old.keys()))
+                                old.keys(), old.currencies()))
                         .toList(),
                 catalog.optIns());
     }

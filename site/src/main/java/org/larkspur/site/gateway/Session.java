@@ -10,10 +10,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.approval.Subject;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.ArgumentCodec;
@@ -27,6 +29,7 @@ import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.policy.JobScript;
+import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,11 +163,13 @@ final class Session {
         Stamp stamp = Identifiers.decode(open.getStamp());
         Purpose purpose;
         Set<DatasetName> datasets;
+        List<SiteId> sites;
         Optional<DataVersion> resumed;
         try {
             purpose = new Purpose(
                     new AnalystId(open.getAnalyst()), stamp, site.current().version());
             datasets = open.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet());
+            sites = open.getSitesList().stream().map(SiteId::new).toList();
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
@@ -172,8 +177,12 @@ final class Session {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
+        if (!hasEnoughLenders(open, datasets)) {
+            refusals.granted(new Attempts.Refused<>(Refusal.FEW_LENDERS), purpose);
+            return;
+        }
         Map<String, Object> args = ArgumentCodec.decode(open.getArgsMap());
-        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript());
+        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript(), sites);
         refusals.granted(
                         attempts.open(
                                 open.getTerm(),
@@ -191,6 +200,13 @@ final class Session {
                                 grant.lease().policy()),
                         script,
                         grant.lease()));
+    }
+
+    private boolean hasEnoughLenders(Wire.Open open, Set<DatasetName> datasets) {
+        return datasets.stream()
+                .filter(site.current().tables()::containsKey)
+                .map(dataset -> open.getLendersOrDefault(dataset.name(), Wire.Open.Lenders.getDefaultInstance()))
+                .allMatch(told -> new LenderCount(told.getIncluded(), told.getLeftOut()).satisfies(attempts.policy()));
     }
 
     private synchronized void opened(Purpose purpose, OpenedScript script, Lease lease) {
