@@ -2,7 +2,9 @@ package org.larkspur.language.builtin;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Probe;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Concatenation;
@@ -14,10 +16,7 @@ import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Value;
 
-/**
- * {@code probe(M)}, which is {@code ifRefused(max(M[, j]), NaN)} for each column. Of a 0/1 column it tells whether the
- * sites would count its rows, and sends no count.
- */
+/** {@code probe(M)} gives for each 0/1 column NaN if a site would refuse to count it, and otherwise whether it has a row. */
 final class Probes {
     private Probes() {}
 
@@ -32,7 +31,8 @@ final class Probes {
         for (int col = 1; col <= width; col++) {
             Central at = Central.integer(col);
             Value column = Slices.read(graph, call.value("X"), new Span.All(), new Span.Between(at, at));
-            Central most = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, column);
+            Value marked = call.apply(BinaryOp.AND, column, Central.number(Probe.MARK));
+            Central most = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, marked);
             answers.add(graph.unlessRefused(most, Double.NaN));
         }
         return Concatenation.sideBySide(graph, answers);
