@@ -16,7 +16,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Probe;
+import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
@@ -78,7 +78,7 @@ final class RowProbe {
         perturbed.forEach(question -> discontinuitiesOfPerturbedRun.add(
                 Exposure.of(question.fragment(), exposures).discontinuities()));
         for (Question question : own) {
-            if (Probe.is(question.fragment())) {
+            if (GateProbe.is(question.fragment())) {
                 continue;
             }
             Exposure exposure = Exposure.of(question.fragment(), exposures);

@@ -13,7 +13,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Probe;
+import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.Range;
@@ -123,7 +123,7 @@ public final class MeasuredRanges implements RangeObserver {
 
     @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
-        if (Probe.is(aggregate)) {
+        if (GateProbe.is(aggregate)) {
             return new RangedMatrix.Builder(answer).build();
         }
         AggregateHistory.Entry entry = history.entryOf(aggregate);

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.fragment.Probe;
+import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.language.operator.Axis;
 import org.larkspur.language.operator.Concatenation;
@@ -31,7 +31,7 @@ final class Probes {
         for (int col = 1; col <= width; col++) {
             Central at = Central.integer(col);
             Value column = Slices.read(graph, call.value("X"), new Span.All(), new Span.Between(at, at));
-            Value marked = call.apply(BinaryOp.AND, column, Central.number(Probe.MARK));
+            Value marked = call.apply(BinaryOp.AND, column, Central.number(GateProbe.MARK));
             Central most = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, marked);
             answers.add(graph.unlessRefused(most, Double.NaN));
         }

@@ -9,13 +9,13 @@ import org.larkspur.algebra.rows.RowOp;
  * there is nothing for the answer to agree with, and the accuracy check takes it as given. It still checks each count that
  * the script then takes. To a site a probe is a maximum like any other.
  */
-public final class Probe {
+public final class GateProbe {
     /** A probe is the maximum of a condition joined by {@code &} to this number, which counts as true. */
     public static final double MARK = 0x1.5p-300;
 
     private static final RowExpr MARKED = RowExpr.constant(MARK);
 
-    private Probe() {}
+    private GateProbe() {}
 
     public static boolean is(Fragment fragment) {
         if (!(fragment instanceof Fragment.Extremes)) {
