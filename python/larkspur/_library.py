@@ -12,7 +12,7 @@ from ._selection import Selection, Variable
 from ._snapshot import Snapshot
 from .job import Result
 
-COLUMNS_IN_A_JOB = 32
+COLUMNS_IN_A_JOB = 512
 
 FINDING = re.compile(r"(column \d+|the \w+): (.*?)(?:, at (.*))?")
 """How a procedure states a fault or a warning: its subject, the problem, and perhaps a detail."""

@@ -30,7 +30,8 @@ class LapplyTest {
     @Test
     void callsThatBranchShareTheirRoundTripsAndGiveWhatALoopWould() {
         var together = run(start(HALVES + "write(rbind(lapply(seq(1, 4), \"ofColumn\", X)), $B)"));
-        var inTurn = run(start(HALVES + "L = list(); for (j in 1:4) L = append(L, ofColumn(j, X)); write(rbind(L), $B)"));
+        var inTurn =
+                run(start(HALVES + "L = list(); for (j in 1:4) L = append(L, ofColumn(j, X)); write(rbind(L), $B)"));
 
         assertSameOutputs(together.result(), inTurn.result());
         assertThat(together.trips()).hasSize(5);

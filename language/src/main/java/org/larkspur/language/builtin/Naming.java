@@ -83,7 +83,8 @@ public final class Naming {
                         .turned();
             case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
-            case "order", "rev", "matrix", "outer", "quantile", "fold", "siteRows", "lower.tri", "upper.tri" -> Labels.NONE;
+            case "order", "rev", "matrix", "outer", "quantile", "fold", "siteRows", "lower.tri", "upper.tri" ->
+                Labels.NONE;
             case String name when name.startsWith("row") -> new Labels(plain(first.rows()), List.of());
             case String name when name.startsWith("col") -> new Labels(List.of(), plain(first.cols()));
             default -> cellwise(given, result);

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Fork;
 import org.larkspur.language.builtin.Arguments;
@@ -48,7 +48,9 @@ final class Machine {
     private final Program program;
     private final Arguments args;
     private final Graph graph;
+    /** The latest come first, so that calls which have begun end before many others begin. */
     private final Deque<Coroutine> setAside = new ArrayDeque<>();
+
     private Coroutine running;
     private List<CallFrame> frames;
     private List<Value> stack;
@@ -247,7 +249,7 @@ final class Machine {
             endLapply(running, Items.of(List.of()));
             return;
         }
-        setAside.addLast(running);
+        setAside.addFirst(running);
         calls.reversed().forEach(setAside::addFirst);
         resume(setAside.removeFirst());
     }
@@ -293,7 +295,7 @@ final class Machine {
         Optional<Coroutine> other = takeAside(Coroutine::canRun);
         other.ifPresent(next -> {
             running.awaited = awaited;
-            setAside.addLast(running);
+            setAside.addFirst(running);
             resume(next);
         });
         return other.isPresent();

@@ -71,7 +71,9 @@ sealed class Run implements Execution permits RehearsedRun {
                 datasets,
                 rounding,
                 speculation,
-                datasets instanceof Datasets.Pooled ? Limits.POOLED : Limits.FEDERATED,
+                datasets instanceof Datasets.Pooled
+                        ? Limits.POOLED
+                        : program.isOfTheLibrary() ? Limits.LIBRARY : Limits.FEDERATED,
                 Optional.empty());
     }
 

@@ -30,7 +30,14 @@ public sealed interface Instruction {
      * @param positions which parameter each operand is
      * @param forEach whether this is {@code lapply}, which makes a call for each item of the first operand
      */
-    record Invoke(int routine, int forScalars, int[] positions, int results, boolean inLoop, boolean inParfor, boolean forEach)
+    record Invoke(
+            int routine,
+            int forScalars,
+            int[] positions,
+            int results,
+            boolean inLoop,
+            boolean inParfor,
+            boolean forEach)
             implements Instruction {}
 
     /** Ends the routine. Its results are in their variables. */

@@ -3,6 +3,7 @@ package org.larkspur.language.program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.algebra.library.Signature;
 import org.larkspur.language.builtin.Resources;
 import org.larkspur.language.syntax.Definition;
@@ -10,7 +11,12 @@ import org.larkspur.language.syntax.ParsedScript;
 
 /** A compiled script. Its functions follow those of the prelude, and are called by their numbers. */
 public record Program(
-        List<Routine> functions, Routine main, int branches, ReadNames readNames, Optional<Signature> signature) {
+        List<Routine> functions,
+        Routine main,
+        int branches,
+        ReadNames readNames,
+        Optional<Signature> signature,
+        boolean isOfTheLibrary) {
     private static final Program PRELUDE = compile(Resources.prelude(), List.of(), 0, false);
 
     public static Program compile(String text) {
@@ -26,6 +32,12 @@ public record Program(
         }
         Definition body = new Definition("the script", List.of(), List.of(), script.statements(), 1);
         Routine main = RoutineCompiler.compile(scope, body, withLines);
-        return new Program(List.copyOf(functions), main, scope.branches(), scope.readNames(), Signature.of(text));
+        return new Program(
+                List.copyOf(functions),
+                main,
+                scope.branches(),
+                scope.readNames(),
+                Signature.of(text),
+                Procedures.TEXTS.containsValue(text));
     }
 }

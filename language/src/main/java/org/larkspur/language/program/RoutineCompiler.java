@@ -187,13 +187,15 @@ final class RoutineCompiler {
     }
 
     private void call(Expr.Application written, int wanted) {
-        boolean forEach = written.function().equals(LAPPLY) && scope.find(LAPPLY).isEmpty();
+        boolean forEach =
+                written.function().equals(LAPPLY) && scope.find(LAPPLY).isEmpty();
         Expr.Application call = forEach ? callOfLapply(written, wanted) : written;
         for (Expr.Operand operand : call.operands()) {
             expression(operand.value());
         }
         Optional<Scope.Callee> callee = scope.find(call.function());
-        builder.emit(callee.isPresent() ? invoke(call, callee.get(), wanted, forEach) : apply(call, wanted), call.line());
+        builder.emit(
+                callee.isPresent() ? invoke(call, callee.get(), wanted, forEach) : apply(call, wanted), call.line());
     }
 
     /** {@code lapply(X, "f", a)} has the operands of {@code f(X, a)}. */

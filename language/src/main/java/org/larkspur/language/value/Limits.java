@@ -8,6 +8,10 @@ package org.larkspur.language.value;
 public record Limits(
         long instructions, long work, long aggregates, long matrixCells, long liveCells, long outputCells) {
     public static final Limits FEDERATED = new Limits(50_000_000, 50_000_000_000L, 200_000, 1 << 24, 1 << 25, 1 << 23);
+
+    /** A search for bins takes thousands of probes for each column, and the library's scripts are known to end. */
+    public static final Limits LIBRARY = FEDERATED.withTime(2_000_000_000, 2_000_000_000_000L, 5_000_000);
+
     public static final Limits REHEARSAL = FEDERATED.withTime(400_000, 500_000_000, 10_000);
     /** For finding out, in a few seconds at most, whether a long loop is too long. */
     public static final Limits LONG_REHEARSAL = FEDERATED.withTime(5_000_000, 5_000_000_000L, FEDERATED.aggregates);

@@ -73,9 +73,10 @@ public final class Meter {
 
     /** Whether or not the sites need to be asked. */
     void useAggregate() {
-        if (++usesOfAggregates > MOST_USES_OF_AGGREGATES) {
+        long most = Math.max(MOST_USES_OF_AGGREGATES, 5 * limits.aggregates());
+        if (++usesOfAggregates > most) {
             throw Errors.limit(
-                    "the script used aggregates more than " + MOST_USES_OF_AGGREGATES + " times",
+                    "the script used aggregates more than " + most + " times",
                     "Look for a loop that never ends, or compute before the loop what does not change in it.");
         }
     }
