@@ -121,6 +121,23 @@ final class RangeVerification {
         return new BothArms.Path(proof.orElse(reviewed), forks, operands, own.reordered(), proof.isPresent());
     }
 
+    AggregateHistory history() {
+        return history;
+    }
+
+    /** For a replay that takes the sites' confirmation for granted, until it {@link #confirms} that. */
+    MeasuredRanges hopefulRanges(double tolerance) {
+        return measured(tolerance, Assumptions.FIRST, _ -> Finding.CONFIRMED);
+    }
+
+    boolean confirms(MeasuredRanges hopeful) throws InterruptedException {
+        List<WantedCheck> wanted = hopeful.wanted();
+        Map<Lineage, Reply> replies = ask(wanted);
+        return !hopeful.leftAHazardUnchecked()
+                && wanted.stream()
+                        .allMatch(one -> findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
+    }
+
     /** Whether the last review has trusted a recipe that may have a kink, and that the sites have not checked. */
     boolean leftAHazardUnchecked() {
         return leftAHazardUnchecked;
@@ -233,18 +250,11 @@ final class RangeVerification {
                 LarkspurException _ = ifRounding(failure);
                 return Optional.empty();
             }
-            List<WantedCheck> wanted = result.isPresent() ? claims.wanted() : List.of();
-            Map<Lineage, Reply> replies = ask(wanted);
-            Set<Lineage> failed = new HashSet<>();
-            for (WantedCheck one : wanted) {
-                Reply reply = replies.get(one.check().lineage());
-                if (findingOf(reply) == Finding.UNKNOWN) {
-                    return Optional.empty();
-                } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
-                        && claims.agrees(one.check(), cells))) {
-                    failed.add(one.check().fragment().lineage());
-                }
+            Optional<Set<Lineage>> refused = result.isPresent() ? refusedAmong(claims) : Optional.empty();
+            if (refused.isEmpty()) {
+                return Optional.empty();
             }
+            Set<Lineage> failed = refused.get();
             if (failed.isEmpty()) {
                 return result.map(finished -> new AccuracyVerdict.Vouched(finished, claims.errors()));
             }
@@ -254,6 +264,22 @@ final class RangeVerification {
             }
         }
         return Optional.empty();
+    }
+
+    /** The aggregates whose claims the sites do not confirm. Empty if they could not be asked of one. */
+    Optional<Set<Lineage>> refusedAmong(ClaimedRanges claims) throws InterruptedException {
+        Map<Lineage, Reply> replies = ask(claims.wanted());
+        Set<Lineage> failed = new HashSet<>();
+        for (WantedCheck one : claims.wanted()) {
+            Reply reply = replies.get(one.check().lineage());
+            if (findingOf(reply) == Finding.UNKNOWN) {
+                return Optional.empty();
+            } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
+                    && claims.agrees(one.check(), cells))) {
+                failed.add(one.check().fragment().lineage());
+            }
+        }
+        return Optional.of(failed);
     }
 
     private static LarkspurException ifRounding(LarkspurException failure) {

@@ -45,8 +45,8 @@ public final class AggregateHistory {
     private record Early(int turn, Matrix answer, double amplification) {}
 
     /** What the same aggregate has in common in all runs, and in all turns of a loop. */
-    record Kind(int line, int rows, int cols, int steps) {
-        static Kind of(int line, Fragment aggregate) {
+    public record Kind(int line, int rows, int cols, int steps) {
+        public static Kind of(int line, Fragment aggregate) {
             int steps = 31 * stepsOf(aggregate.operands(), DEPTH_COMPARED)
                     + aggregate.cohort().filters().size();
             int direction = aggregate instanceof Fragment.Extremes extremes ? (extremes.greatest() ? 1 : 2) : 0;
@@ -216,6 +216,12 @@ public final class AggregateHistory {
             return false;
         }
         return true;
+    }
+
+    /** Whether a pair of perturbed runs has shown how far rounding moves the aggregate. */
+    public boolean hasMeasured(Fragment aggregate) {
+        Entry entry = entryOf(aggregate);
+        return entry != null && (entry.refusal != null || entry.runs >= 2);
     }
 
     Entry entryOf(Fragment aggregate) {
