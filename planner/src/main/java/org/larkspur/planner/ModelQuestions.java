@@ -45,7 +45,7 @@ public final class ModelQuestions {
     private boolean binaryLabel;
     private double mostScore = Double.POSITIVE_INFINITY;
 
-    ModelQuestions(LogisticModel written, CallSite origin, SiteGroups groups) {
+    public ModelQuestions(LogisticModel written, CallSite origin, SiteGroups groups) {
         this.groups = groups;
         this.origin = origin;
         this.rules = new RewriteRules(RowTraits.memo(), groups, Rounding.NONE);
@@ -129,6 +129,17 @@ public final class ModelQuestions {
     /** The replies for the script. */
     public Question forScript(PathPoints points, double misfit, double steadyRatio) {
         return path(limited, points, new PathTerms(hasLoss, binaryLabel, mostScore, misfit, steadyRatio));
+    }
+
+    /** One of each kind, for an approval. It binds neither the points of a path nor its terms. */
+    public List<Fragment> examples() {
+        PathPoints anywhere = new PathPoints(Matrix.filled(model.design().cols(), 1, 0));
+        Stream<Question> own =
+                Stream.of(curvature(true), curvature(false), forGuess(anywhere), forScript(anywhere, 0, 0));
+        return Stream.<Fragment>concat(
+                        Stream.concat(premises().stream(), own).map(Question::fragment),
+                        moments().stream().flatMap(product -> product.tables().stream()))
+                .toList();
     }
 
     private Question path(LogisticModel rows, PathPoints points, PathTerms terms) {

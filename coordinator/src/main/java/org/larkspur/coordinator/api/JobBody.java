@@ -12,8 +12,8 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.algebra.library.Procedures;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.jobs.JobRequest;
 

@@ -134,6 +134,7 @@ public final class Approver {
             boolean whole = fragments.rehearse(variant.catalog, variant.scenario.get(), sent -> {
                 if (sent.turn() <= TURNS_BOUND) {
                     note(sent.fragment(), seen);
+                    sent.inPlaceOf().ifPresent(gradient -> seen.add(gradient.lineage()));
                 }
             });
             if (always == null) {
@@ -172,7 +173,8 @@ public final class Approver {
                                 3 * old.rows(),
                                 old.meanKey(),
                                 old.meanKeyRest(),
-                                old.keys(), old.currencies()))
+                                old.keys(),
+                                old.currencies()))
                         .toList(),
                 catalog.optIns());
     }

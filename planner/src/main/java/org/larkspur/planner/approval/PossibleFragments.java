@@ -20,8 +20,11 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.GramFamily;
+import org.larkspur.planner.loops.LogisticAggregate;
+import org.larkspur.planner.loops.LogisticReader;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -50,8 +53,13 @@ final class PossibleFragments {
     /**
      * @param turn how often the script has been by the line, counted from 1
      * @param premise whether it only confirms a rewrite, or is one side of a masked product, so that the script never sees its value
+     * @param inPlaceOf the gradient for which a descent that runs ahead would send it
      */
-    record Sent(Fragment fragment, int line, int turn, boolean premise) {}
+    record Sent(Fragment fragment, int line, int turn, boolean premise, Optional<Fragment> inPlaceOf) {
+        Sent(Fragment fragment, int line, int turn, boolean premise) {
+            this(fragment, line, turn, premise, Optional.empty());
+        }
+    }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     PossibleFragments(Script script, Map<String, Object> args, Catalog catalog) {
@@ -67,6 +75,7 @@ final class PossibleFragments {
     boolean rehearse(Catalog catalog, Scenario scenario, Consumer<Sent> audience) {
         SiteGroups groups = new SiteGroups(catalog);
         Lowering lowering = new Lowering(groups);
+        LogisticReader descents = new LogisticReader();
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
@@ -80,6 +89,10 @@ final class PossibleFragments {
                         maskedSides(fragment, groups)
                                 .forEach(side -> audience.accept(new Sent(side, demand.line(), turn, true)));
                     });
+                    descents.read(asked)
+                            .ifPresent(found -> aheadOf(found, origin, groups)
+                                    .forEach(fragment -> audience.accept(
+                                            new Sent(fragment, demand.line(), turn, true, Optional.of(asked)))));
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
@@ -87,6 +100,11 @@ final class PossibleFragments {
         } catch (LarkspurException impossibleScenario) {
             return false;
         }
+    }
+
+    private static List<Fragment> aheadOf(LogisticAggregate found, CallSite origin, SiteGroups groups) {
+        ModelQuestions questions = new ModelQuestions(found.model(), origin, groups);
+        return !found.isLoss() && questions.cover(found) ? questions.examples() : List.of();
     }
 
     /** What the two sites are sent in place of a table that spans them. */

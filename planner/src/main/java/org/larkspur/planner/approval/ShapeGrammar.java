@@ -46,6 +46,10 @@ final class ShapeGrammar {
     }
 
     void learn(PossibleFragments.Sent sent, int rehearsal) {
+        // A path leaves the coefficients open, which a gradient at the script's own does not.
+        if (sent.inPlaceOf().map(Fragment::lineage).filter(bound::contains).isPresent()) {
+            return;
+        }
         Fragment fragment = sent.fragment();
         RowExpr.inputsFirst(fragment.roots(), node -> outlines.containsKey(node.lineage()))
                 .forEach(this::learn);

@@ -223,7 +223,9 @@ final class Attempts {
                 Math.max(terms.threshold(), leastThreshold),
                 policy.approvals());
         Optional<Refusal> objection = permit.objection();
-        return objection.isPresent() ? new Refused<>(objection.get()) : serve(lease, purpose, request.payingFor(permit.probes()), permit);
+        return objection.isPresent()
+                ? new Refused<>(objection.get())
+                : serve(lease, purpose, request.payingFor(permit.probes()), permit);
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */

@@ -1,6 +1,5 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.site.policy.Probe;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.executor.PlanMemory;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.Probe;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -84,7 +84,15 @@ record DecodedWork(
             return this;
         }
         DecodedWork own = of(new Work(probes.stream().<Fragment>map(Probe::sums).toList(), Set.of()), 0);
-        return new DecodedWork(work, lineages, datasets, resultCells, Math.min(bytes + own.bytes, WorkMemory.LARGEST_STEP), planBytes + own.planBytes, keptColumns, recalls);
+        return new DecodedWork(
+                work,
+                lineages,
+                datasets,
+                resultCells,
+                Math.min(bytes + own.bytes, WorkMemory.LARGEST_STEP),
+                planBytes + own.planBytes,
+                keptColumns,
+                recalls);
     }
 
     /** Its steps, and a third copy of their ranges, which is cut into rows for the pass. */

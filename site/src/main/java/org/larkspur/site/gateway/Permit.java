@@ -1,6 +1,5 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.site.policy.Probe;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +12,7 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.Probe;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;

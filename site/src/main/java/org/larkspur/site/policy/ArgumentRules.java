@@ -118,7 +118,11 @@ final class ArgumentRules {
             Set<List<Object>> designs = new HashSet<>();
             given.forEach((parameter, value) -> {
                 if (parameter.type() == Parameter.Type.COLUMNS) {
-                    designs.add(parameter.formulas(value).stream().filter(names::concerns).flatMap(Formula::parts).map(this::withoutDataset).toList());
+                    designs.add(parameter.formulas(value).stream()
+                            .filter(names::concerns)
+                            .flatMap(Formula::parts)
+                            .map(this::withoutDataset)
+                            .toList());
                 }
             });
             Denial.unless(designs.size() <= 1, Refusal.TYPED_IN);
@@ -127,7 +131,10 @@ final class ArgumentRules {
 
     private Object withoutDataset(Formula part) {
         return switch (part) {
-            case Formula.Name name -> names.all(name).stream().map(variable -> variable.column().name()).toList();
+            case Formula.Name name ->
+                names.all(name).stream()
+                        .map(variable -> variable.column().name())
+                        .toList();
             case Formula.Call call -> call.function();
             case Formula.Literal _, Formula.Quoted _ -> part;
         };

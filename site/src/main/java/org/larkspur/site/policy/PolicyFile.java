@@ -3,7 +3,6 @@ package org.larkspur.site.policy;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
 import org.larkspur.protocol.disk.FileStamp;
 import org.slf4j.Logger;

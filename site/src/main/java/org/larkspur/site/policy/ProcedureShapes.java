@@ -85,10 +85,11 @@ final class ProcedureShapes implements Screen {
                 fragment.cohort().filters().stream().map(readings::get).toList();
         boolean fits = isOfDeclaredKind(fragment)
                 && filters.stream().allMatch(Reading::admitted)
-                && (premise || filters.stream()
-                        .flatMap(filter -> conjuncts(filter.plain))
-                        .toList()
-                        .containsAll(cohort))
+                && (premise
+                        || filters.stream()
+                                .flatMap(filter -> conjuncts(filter.plain))
+                                .toList()
+                                .containsAll(cohort))
                 && fragment.operands().stream()
                         .allMatch(operand -> readings.get(operand).admitted || (table && isSharedTable(operand)));
         return fits ? Optional.empty() : MISFIT;

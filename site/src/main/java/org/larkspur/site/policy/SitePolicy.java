@@ -96,7 +96,17 @@ public record SitePolicy(
         return JsonFile.read(
                 file,
                 SitePolicy.class,
-                Map.of("segments", Map.of(), "fold_seeds", Set.of(), "derived", Map.of(), "weights", Map.of(), "least_lenders", UNSTATED));
+                Map.of(
+                        "segments",
+                        Map.of(),
+                        "fold_seeds",
+                        Set.of(),
+                        "derived",
+                        Map.of(),
+                        "weights",
+                        Map.of(),
+                        "least_lenders",
+                        UNSTATED));
     }
 
     /** Empty unless the column is declared. */
@@ -146,12 +156,22 @@ public record SitePolicy(
     public SitePolicy raisedTo(int rows) {
         return rows > threshold
                 ? new SitePolicy(
-                        rows, analysts, datasets, scripts, maskedJoinsWith, segments, foldSeeds, derived, weights, leastLenders)
+                        rows,
+                        analysts,
+                        datasets,
+                        scripts,
+                        maskedJoinsWith,
+                        segments,
+                        foldSeeds,
+                        derived,
+                        weights,
+                        leastLenders)
                 : this;
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
-        return new SitePolicy(threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights, leastLenders);
+        return new SitePolicy(
+                threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights, leastLenders);
     }
 
     /** The same terms, for a file in another folder than the one that they were read from. */
@@ -162,7 +182,16 @@ public record SitePolicy(
                         : file.toAbsolutePath().resolveSibling(entry).toString())
                 .collect(Collectors.toSet());
         return new SitePolicy(
-                threshold, analysts, datasets, absolute, maskedJoinsWith, segments, foldSeeds, derived, weights, leastLenders);
+                threshold,
+                analysts,
+                datasets,
+                absolute,
+                maskedJoinsWith,
+                segments,
+                foldSeeds,
+                derived,
+                weights,
+                leastLenders);
     }
 
     public void write(Path file) throws IOException {

@@ -1,8 +1,8 @@
 package org.larkspur.site.policy;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +20,8 @@ class LenderCountTest {
     })
     void anApprovedScriptRunsOnOneLenderOfSeveralOnlyIfItsOwnerSaysSo(
             String scripts, int least, int included, int leftOut, boolean enough) {
-        SitePolicy policy = new SitePolicy(50, Set.of("*"), Set.of("*"), Set.of(scripts), Set.of(), Map.of(), Set.of(), Map.of(), Map.of(), least);
+        SitePolicy policy = new SitePolicy(
+                50, Set.of("*"), Set.of("*"), Set.of(scripts), Set.of(), Map.of(), Set.of(), Map.of(), Map.of(), least);
         assertThat(new LenderCount(included, leftOut).satisfies(policy)).isEqualTo(enough);
     }
 }
