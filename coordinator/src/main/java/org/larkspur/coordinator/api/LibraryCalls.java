@@ -100,6 +100,9 @@ record LibraryCalls(Jobs jobs) {
             throw unusable("'%s' must come from this library's %s"
                     .formatted(parameter.name(), String.join(" or ", procedures)));
         }
+        if (parameter.terms().contains("where") && !fit.sites().equals(asked.sites())) {
+            throw unusable("'" + parameter.name() + "' comes from a job of other sites");
+        }
         for (String name : Stream.concat(
                         Stream.of("columns"), parameter.terms().stream().skip(procedures.size() + 1L))
                 .toList()) {

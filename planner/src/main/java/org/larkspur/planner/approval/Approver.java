@@ -134,6 +134,7 @@ public final class Approver {
             boolean whole = fragments.rehearse(variant.catalog, variant.scenario.get(), sent -> {
                 if (sent.turn() <= TURNS_BOUND) {
                     note(sent.fragment(), seen);
+                    sent.inPlaceOf().ifPresent(gradient -> seen.add(gradient.lineage()));
                 }
             });
             if (always == null) {

@@ -44,10 +44,10 @@ public record SitePolicy(
         Set<String> datasets,
         Set<String> scripts,
         Set<String> maskedJoinsWith,
-        Map<String, Map<String, List<String>>> segments,
-        Set<Long> foldSeeds,
-        Map<String, List<String>> derived,
-        Map<String, List<String>> weights,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Map<String, List<String>>> segments,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> foldSeeds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> weights,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders) {
     static final int UNSTATED = 0;
 
