@@ -20,8 +20,12 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
+import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.GramFamily;
+import org.larkspur.planner.loops.LogisticAggregate;
+import org.larkspur.planner.loops.LogisticReader;
+import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.GramDecision;
@@ -48,9 +52,14 @@ final class PossibleFragments {
 
     /**
      * @param turn how often the script has been by the line, counted from 1
-     * @param premise whether the planner asks it, to confirm a rewrite, and the script never sees its value
+     * @param premise whether it only confirms a rewrite, or is one side of a masked product, so that the script never sees its value
+     * @param inPlaceOf the gradient for which a descent that runs ahead would send it
      */
-    record Sent(Fragment fragment, int line, int turn, boolean premise) {}
+    record Sent(Fragment fragment, int line, int turn, boolean premise, Optional<Fragment> inPlaceOf) {
+        Sent(Fragment fragment, int line, int turn, boolean premise) {
+            this(fragment, line, turn, premise, Optional.empty());
+        }
+    }
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     PossibleFragments(Script script, Map<String, Object> args, Catalog catalog) {
@@ -64,7 +73,9 @@ final class PossibleFragments {
 
     /** @return whether the rehearsal reached the script's end */
     boolean rehearse(Catalog catalog, Scenario scenario, Consumer<Sent> audience) {
-        Lowering lowering = new Lowering(new SiteGroups(catalog));
+        SiteGroups groups = new SiteGroups(catalog);
+        Lowering lowering = new Lowering(groups);
+        LogisticReader descents = new LogisticReader();
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
@@ -73,9 +84,15 @@ final class PossibleFragments {
                     int turn = turns.merge(demand.line(), 1, Integer::sum);
                     Fragment asked = demand.fragment();
                     CallSite origin = CallSite.of(demand.line(), asked);
-                    fragmentsOf(origin, asked, lowering)
-                            .forEach((fragment, premise) ->
-                                    audience.accept(new Sent(fragment, demand.line(), turn, premise)));
+                    fragmentsOf(origin, asked, lowering).forEach((fragment, premise) -> {
+                        audience.accept(new Sent(fragment, demand.line(), turn, premise));
+                        maskedSides(fragment, groups)
+                                .forEach(side -> audience.accept(new Sent(side, demand.line(), turn, true)));
+                    });
+                    descents.read(asked)
+                            .ifPresent(found -> aheadOf(found, origin, groups)
+                                    .forEach(fragment -> audience.accept(
+                                            new Sent(fragment, demand.line(), turn, true, Optional.of(asked)))));
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
@@ -83,6 +100,20 @@ final class PossibleFragments {
         } catch (LarkspurException impossibleScenario) {
             return false;
         }
+    }
+
+    private static List<Fragment> aheadOf(LogisticAggregate found, CallSite origin, SiteGroups groups) {
+        ModelQuestions questions = new ModelQuestions(found.model(), origin, groups);
+        return !found.isLoss() && questions.cover(found) ? questions.examples() : List.of();
+    }
+
+    /** What the two sites are sent in place of a table that spans them. */
+    private static List<Fragment> maskedSides(Fragment fragment, SiteGroups groups) {
+        return fragment instanceof Fragment.Moments table
+                ? MaskedProduct.of(table, groups)
+                        .map(product -> List.<Fragment>of(product.callerSide(), product.hostSide()))
+                        .orElse(List.of())
+                : List.of();
     }
 
     /** Each with whether it is only a premise. */
