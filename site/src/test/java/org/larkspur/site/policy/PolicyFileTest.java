@@ -68,6 +68,8 @@ class PolicyFileTest {
             strings = {
                 "",
                 "null",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [], \"masked_joins_with\": [], \"segments\": {\"loans\": {\"term\": [\"long\"]}}}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [], \"masked_joins_with\": [], \"derived\": {\"loans\": [\"log(\"]}}",
                 "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"a\\u0000\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 50, \"analysts\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
