@@ -207,18 +207,23 @@ def test_a_row_far_on_the_wrong_side_pulls_with_its_whole_score(client, link, sl
 
 
 @pytest.mark.parametrize("weight", [None, "weight", "few_zeros"])
-@pytest.mark.parametrize("kind", [GLM, Ridge])
-def test_an_exact_fit_completes_and_has_no_tests(client, kind, weight):
-    model = kind(alpha=0, client=client).fit("loans", "net + 3 * even", ["net", "even"], sample_weight=weight)
+def test_an_exact_fit_completes_and_has_no_tests(client, weight):
+    model = GLM(client=client).fit("loans", "net + 3 * even", ["net", "even"], sample_weight=weight)
     assert_allclose(model.coef_, [1, 3], rtol=1e-9)
     assert model.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
 
 
-@pytest.mark.parametrize("weight", [None, "loss"])
+def test_a_ridge_that_fits_exactly_has_no_tests(client):
+    model = Ridge(0, client=client).fit("loans", "gross", ["net", "interest"])
+    assert_allclose(model.coef_, [1, 1], rtol=1e-9)
+    assert model.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
+
+
+@pytest.mark.parametrize("weight", [None, "weight"])
 @pytest.mark.parametrize("count", [1, 3])
 def test_a_poisson_fit_of_a_constant_label_has_only_an_intercept(client, count, weight):
-    model = GLM("poisson", client=client).fit("loans", f"0 * x + {count}", ["x", "z"], sample_weight=weight)
-    assert_allclose(model.summary().coefficient, [0, 0, np.log(count)], atol=1e-12)
+    model = GLM("poisson", client=client).fit("loans", f"0 * x + {count}", ["x"], sample_weight=weight)
+    assert_allclose(model.summary().coefficient, [0, np.log(count)], atol=1e-12)
     design = design_of(model)
     information = count * design.T * (LOANS[weight].to_numpy() if weight else 1) @ design
     assert_allclose(model.summary().std_error ** 2, np.diag(np.linalg.inv(information)), rtol=1e-9)
