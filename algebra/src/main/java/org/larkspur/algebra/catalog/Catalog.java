@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +19,8 @@ import org.larkspur.algebra.id.SiteId;
 
 /** The datasets of some sites, each site at one data version. */
 public final class Catalog {
+    public static final String NO_SUCH_DATASET = "there is no dataset named";
+
     private final SortedMap<DatasetName, FederationMap> maps = new TreeMap<>();
 
     private final Map<SiteId, MaskedTerms> optIns;
@@ -88,10 +91,18 @@ public final class Catalog {
         if (map == null) {
             throw new LarkspurException(
                     ErrorCode.SCRIPT_ERROR,
-                    "there is no dataset named '" + dataset + "'",
+                    NO_SUCH_DATASET + " '" + dataset + "'",
                     "The datasets are " + maps.keySet() + ".");
         }
+        Currencies currencies = new Currencies();
         for (Holding holding : map.holdings()) {
+            Optional<String> conflict = currencies.conflictWith(holding.site().name(), holding.currencies());
+            if (conflict.isPresent()) {
+                throw new LarkspurException(
+                        ErrorCode.SCRIPT_ERROR,
+                        "in '" + dataset + "', " + conflict.get(),
+                        Currencies.remedy(dataset.name()));
+            }
             if (!holding.schema().equals(map.schema())) {
                 throw new LarkspurException(
                         ErrorCode.SCRIPT_ERROR,

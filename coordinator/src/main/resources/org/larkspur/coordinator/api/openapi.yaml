@@ -119,6 +119,11 @@ paths:
   /v1/datasets:
     get:
       summary: The catalog
+      parameters:
+        - name: site
+          in: query
+          description: Shows it as a job that names these sites sees it.
+          schema: {type: array, items: {type: string}}
       responses:
         "200":
           description: Every dataset, as its sites last announced it.
@@ -274,6 +279,11 @@ components:
                 type: [string, "null"]
                 minLength: 1
                 maxLength: 256
+              sites:
+                description: The job uses only these sites' rows, and needs no other site.
+                type: [array, "null"]
+                minItems: 1
+                items: {type: string}
               tolerance:
                 description: The relative error that you accept.
                 type: [number, "null"]
@@ -282,7 +292,7 @@ components:
               force:
                 description: >-
                   Alternatives that the planner must take, by the name of the choice.
-                  `loops` takes `step` or `predict`, and the loop is stepped either way.
+                  `loops` takes `step` or `predict`, which runs a logistic descent ahead wherever that can be proven.
                 type: [object, "null"]
                 maxProperties: 256
                 propertyNames: {maxLength: 256}
@@ -410,17 +420,18 @@ components:
           properties:
             predicted_iterations:
               type: integer
-              description: Zero, unless the job ran under a release that predicted loops.
+              description: The iterations of a loop that ran ahead. Zero until the job has completed.
             prediction_passes:
               type: integer
-              description: Zero, unless the job ran under a release that predicted loops.
+              description: The passes that such a loop took.
             prediction_evaluations:
               type: integer
-              description: Zero, unless the job ran under a release that predicted loops.
+              description: The points that the sites evaluated in those passes.
           additionalProperties: {type: integer}
         error: {$ref: "#/components/schemas/Error"}
         script: {type: string}
         args: {type: object}
+        sites: {type: array, items: {type: string}}
         tolerance: {type: number}
 
     Plan:

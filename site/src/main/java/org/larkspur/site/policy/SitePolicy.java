@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param foldSeeds those of the folds by which it may be cut
  * @param derived by dataset, formulas that a procedure may take as columns, besides the usual ones
  * @param weights by dataset, formulas that a procedure may take as a weight or an offset
+ * @param leastLenders the fewest sites, this one included, whose rows of a dataset a job must pool; see {@link LenderCount}
  */
 public record SitePolicy(
         int threshold,
@@ -42,10 +44,13 @@ public record SitePolicy(
         Set<String> datasets,
         Set<String> scripts,
         Set<String> maskedJoinsWith,
-        Map<String, Map<String, List<String>>> segments,
-        Set<Long> foldSeeds,
-        Map<String, List<String>> derived,
-        Map<String, List<String>> weights) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Map<String, List<String>>> segments,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> foldSeeds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> weights,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders) {
+    static final int UNSTATED = 0;
+
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
 
@@ -59,6 +64,9 @@ public record SitePolicy(
             new SitePolicy(LEAST_THRESHOLD, Set.of(ALL), Set.of(ALL), Set.of(ALL), Set.of());
 
     public SitePolicy {
+        if (leastLenders < 0) {
+            throw new IllegalArgumentException("\"least_lenders\" cannot be negative");
+        }
         if (threshold < LEAST_THRESHOLD) {
             throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
         }
@@ -81,14 +89,24 @@ public record SitePolicy(
             Set<String> datasets,
             Set<String> scripts,
             Set<String> maskedJoinsWith) {
-        this(threshold, analysts, datasets, scripts, maskedJoinsWith, Map.of(), Set.of(), Map.of(), Map.of());
+        this(threshold, analysts, datasets, scripts, maskedJoinsWith, Map.of(), Set.of(), Map.of(), Map.of(), UNSTATED);
     }
 
     public static SitePolicy read(Path file) throws IOException {
         return JsonFile.read(
                 file,
                 SitePolicy.class,
-                Map.of("segments", Map.of(), "fold_seeds", Set.of(), "derived", Map.of(), "weights", Map.of()));
+                Map.of(
+                        "segments",
+                        Map.of(),
+                        "fold_seeds",
+                        Set.of(),
+                        "derived",
+                        Map.of(),
+                        "weights",
+                        Map.of(),
+                        "least_lenders",
+                        UNSTATED));
     }
 
     /** Empty unless the column is declared. */
@@ -138,12 +156,22 @@ public record SitePolicy(
     public SitePolicy raisedTo(int rows) {
         return rows > threshold
                 ? new SitePolicy(
-                        rows, analysts, datasets, scripts, maskedJoinsWith, segments, foldSeeds, derived, weights)
+                        rows,
+                        analysts,
+                        datasets,
+                        scripts,
+                        maskedJoinsWith,
+                        segments,
+                        foldSeeds,
+                        derived,
+                        weights,
+                        leastLenders)
                 : this;
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
-        return new SitePolicy(threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights);
+        return new SitePolicy(
+                threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights, leastLenders);
     }
 
     /** The same terms, for a file in another folder than the one that they were read from. */
@@ -154,7 +182,16 @@ public record SitePolicy(
                         : file.toAbsolutePath().resolveSibling(entry).toString())
                 .collect(Collectors.toSet());
         return new SitePolicy(
-                threshold, analysts, datasets, absolute, maskedJoinsWith, segments, foldSeeds, derived, weights);
+                threshold,
+                analysts,
+                datasets,
+                absolute,
+                maskedJoinsWith,
+                segments,
+                foldSeeds,
+                derived,
+                weights,
+                leastLenders);
     }
 
     public void write(Path file) throws IOException {
