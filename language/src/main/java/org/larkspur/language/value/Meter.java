@@ -118,7 +118,9 @@ public final class Meter {
         }
         long live = liveCells.getAsLong();
         requireRoomFor(live);
-        uncounted = expected + Math.max(LEAST_CELLS_BETWEEN_COUNTS, live / 4);
+        // A search of the library makes many small values, and keeps very few of them.
+        int patience = limits.equals(Limits.LIBRARY) ? 32 : 1;
+        uncounted = expected + Math.max(patience * LEAST_CELLS_BETWEEN_COUNTS, live / 4);
         hold(live + live / 4 + expected);
     }
 
