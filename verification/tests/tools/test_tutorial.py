@@ -28,6 +28,7 @@ def test_the_tutorial(tmp_path, monkeypatch):
                 session = doctest.DocTestParser().get_doctest(block[2], names, TUTORIAL.name, str(TUTORIAL), line)
                 runner.run(session, clear_globs=False)
                 names = session.globs
+                assert len(names["consortium"].jobs()) < 25
     finally:
         larkspur("cluster", "down", "--dir", tmp_path / "run", check=False)
     assert runner.tries > 0 and runner.failures == 0
