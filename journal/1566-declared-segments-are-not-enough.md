@@ -22,7 +22,8 @@ be had a pair at a time. So each part needs, for each fold, twice the dataset's 
 nearly constant, and the gate's rule 5 is asked about `d`.
 
 **A long step is a threshold.** After one such step the sigmoid is a filter, and the penalty sweeps it over the rows. A bound on the step alone means nothing without the columns'
-scale, and the diagonal of X'X misses repeated columns. The descent takes the largest eigenvalue, and stops unless its step is stable.
+scale, and the diagonal of X'X misses repeated columns. The largest eigenvalue was tried first, but a proof stops at `eigen`, so 40 iterations took 43 round trips.
+The descent now holds the step times the Hessian's Frobenius norm to 4, which is at most twice the limit of stability.
 
 **Not solved.** Two similar models' bins can differ by one row, and two fills differ by the rows with gaps. A site could keep a sketch of every set of rows that it has counted, and refuse a near
 copy. Honest refits would meet that refusal all the time, so it was not built. To deny columns with a few gaps would deny ordinary credit data.

@@ -33,14 +33,14 @@ final class JoinedSites implements Federation {
     private final PinnedSites pinned;
     private final MaskedBuilds builds;
     private final RoundTrips attempt;
-    private final Asker asker;
+    private final StepAuthor author;
     private final SiteGroups groups;
 
-    JoinedSites(PinnedSites pinned, MaskedBuilds builds, RoundTrips attempt, Asker asker) {
+    JoinedSites(PinnedSites pinned, MaskedBuilds builds, RoundTrips attempt, StepAuthor author) {
         this.pinned = pinned;
         this.builds = builds;
         this.attempt = attempt;
-        this.asker = asker;
+        this.author = author;
         this.groups = new SiteGroups(pinned.catalog());
     }
 
@@ -56,8 +56,8 @@ final class JoinedSites implements Federation {
                 spanning.values().stream().map(Spanning::pairings).toList();
         boolean built = products.stream().flatMap(List::stream).allMatch(builds::has);
         Map<SiteId, List<Answer>> ordinary = new HashMap<>();
-        Map<Pairing, MaskedBuild.Outcome> outcomes =
-                builds.await(products, attempt, asker, () -> ordinary.putAll(built ? Map.of() : pinned.exchange(rest)));
+        Map<Pairing, MaskedBuild.Outcome> outcomes = builds.await(
+                products, attempt, author, () -> ordinary.putAll(built ? Map.of() : pinned.exchange(rest)));
         pinned.exchange(built ? rest : without(work, _ -> true), reusesOf(outcomes))
                 .forEach(ordinary::putIfAbsent);
         Map<SiteId, List<Answer>> answers = new HashMap<>();

@@ -35,7 +35,7 @@ final class MaskedBuild {
     private final Hub hub;
     private final RoundTrips trips;
     private final Pairing pairing;
-    private final Asker asker;
+    private final StepAuthor author;
     private final JobId job;
     private final CpuThrottle throttle;
     private final BuildPrecedence.Turn turn;
@@ -49,14 +49,14 @@ final class MaskedBuild {
             Hub hub,
             RoundTrips trips,
             Pairing pairing,
-            Asker asker,
+            StepAuthor author,
             JobId job,
             CpuThrottle throttle,
             BuildPrecedence.Turn turn) {
         this.hub = hub;
         this.trips = trips;
         this.pairing = pairing;
-        this.asker = asker;
+        this.author = author;
         this.job = job;
         this.throttle = throttle;
         this.turn = turn;
@@ -248,7 +248,7 @@ final class MaskedBuild {
             dealtFor = stamp;
             dealtAt = hub.clock().nanos();
         }
-        return asker.step(false)
+        return author.step(false)
                 .setTerm(trips.termAt(party.site()))
                 .setStamp(stamp)
                 .setVersion(party.version().name())

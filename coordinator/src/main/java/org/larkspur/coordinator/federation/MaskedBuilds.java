@@ -47,14 +47,14 @@ final class MaskedBuilds {
 
     private static final class Build {
         final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
-        final Asker asker;
+        final StepAuthor author;
         final PeerOutage outage;
         final long begun;
         Thread thread;
         int waiters;
 
-        Build(Asker asker, PeerOutage outage, long begun) {
-            this.asker = asker;
+        Build(StepAuthor author, PeerOutage outage, long begun) {
+            this.author = author;
             this.outage = outage;
             this.begun = begun;
         }
@@ -63,12 +63,12 @@ final class MaskedBuilds {
          * A site that shuts out the analyst or the script that began the build has said nothing of the others who wait for it. Nor has a
          * link that was last tried before they came.
          */
-        boolean wasRefusedOnlyToOthers(Asker waiter, long waitingSince) {
+        boolean wasRefusedOnlyToOthers(StepAuthor waiter, long waitingSince) {
             return outcome.state() == Future.State.SUCCESS
                     && outcome.resultNow() instanceof MaskedBuild.Refused(SiteId _, Refusal refusal)
                     && switch (refusal) {
                         case PEER_LOST -> outage.wasGivenUpSince(begun) && !outage.wasGivenUpSince(waitingSince);
-                        default -> refusal.code() == ErrorCode.POLICY_DENIED && !waiter.equals(asker);
+                        default -> refusal.code() == ErrorCode.POLICY_DENIED && !waiter.equals(author);
                     };
         }
     }
@@ -124,7 +124,7 @@ final class MaskedBuilds {
      * @param meanwhile is run once the builds have begun
      */
     Map<Pairing, MaskedBuild.Outcome> await(
-            Collection<List<Pairing>> products, RoundTrips attempt, Asker asker, Task meanwhile)
+            Collection<List<Pairing>> products, RoundTrips attempt, StepAuthor author, Task meanwhile)
             throws InterruptedException {
         Map<Pairing, MaskedBuild.Outcome> outcomes = new HashMap<>();
         Map<Pairing, Build> open = new HashMap<>();
@@ -132,7 +132,7 @@ final class MaskedBuilds {
         long since = hub.clock().nanos();
         try {
             Consumer<Pairing> follow = pairing -> {
-                Build build = join(pairing, attempt, asker, since);
+                Build build = join(pairing, attempt, author, since);
                 open.put(pairing, build);
                 var _ = build.outcome.whenComplete((_, _) -> ended.add(pairing));
             };
@@ -144,7 +144,7 @@ final class MaskedBuilds {
                         "masked products, of which %d of %d are built"
                                 .formatted(outcomes.size(), outcomes.size() + open.size()));
                 Pairing pairing = ended.take();
-                if (open.containsKey(pairing) && open.get(pairing).wasRefusedOnlyToOthers(asker, since)) {
+                if (open.containsKey(pairing) && open.get(pairing).wasRefusedOnlyToOthers(author, since)) {
                     leave(pairing, open.remove(pairing));
                     follow.accept(pairing);
                 } else if (open.containsKey(pairing)) {
@@ -181,11 +181,12 @@ final class MaskedBuilds {
                 .toList();
     }
 
-    private synchronized Build join(Pairing pairing, RoundTrips attempt, Asker asker, long since) {
+    private synchronized Build join(Pairing pairing, RoundTrips attempt, StepAuthor author, long since) {
         Lineage name = pairing.name();
         Build build = Optional.ofNullable(builds.get(name))
-                .filter(known -> !known.wasRefusedOnlyToOthers(asker, since))
-                .orElseGet(() -> new Build(asker, outageOf(pairing), hub.clock().nanos()));
+                .filter(known -> !known.wasRefusedOnlyToOthers(author, since))
+                .orElseGet(
+                        () -> new Build(author, outageOf(pairing), hub.clock().nanos()));
         if (build.waiters == 0) {
             if (builds.size() >= MOST_BUILDS) {
                 throw new LarkspurException(
@@ -199,7 +200,7 @@ final class MaskedBuilds {
                             table -> build.outcome.complete(new MaskedBuild.Built(table)),
                             () -> build.thread = Thread.ofVirtual()
                                     .name("masked-build")
-                                    .start(() -> run(build, pairing, attempt, asker)));
+                                    .start(() -> run(build, pairing, attempt, author)));
         }
         build.waiters++;
         return build;
@@ -219,9 +220,9 @@ final class MaskedBuilds {
         }
     }
 
-    private void run(Build build, Pairing pairing, RoundTrips first, Asker asker) {
+    private void run(Build build, Pairing pairing, RoundTrips first, StepAuthor author) {
         try {
-            MaskedBuild.Outcome outcome = build(pairing, first, asker);
+            MaskedBuild.Outcome outcome = build(pairing, first, author);
             if (outcome instanceof MaskedBuild.Built(MomentTable table)) {
                 keep(pairing, table);
             }
@@ -231,7 +232,8 @@ final class MaskedBuilds {
         }
     }
 
-    private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, Asker asker) throws InterruptedException {
+    private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, StepAuthor author)
+            throws InterruptedException {
         long serial = serials.incrementAndGet();
         JobId job = first.attempt().job();
         // Serials start again under each leader, while a site may still hold the last leader's build.
@@ -242,7 +244,7 @@ final class MaskedBuilds {
         building.add(own);
         try (BuildPrecedence.Turn turn =
                 precedence.join(Set.of(pairing.caller().site(), pairing.host().site()))) {
-            return new MaskedBuild(hub, trips, pairing, asker, job, throttle, turn).run(places, outageOf(pairing));
+            return new MaskedBuild(hub, trips, pairing, author, job, throttle, turn).run(places, outageOf(pairing));
         } finally {
             trips.close();
             building.remove(own);

@@ -30,6 +30,9 @@ public final class Approvals {
     private static final Map<String, Signature> LIBRARY = Procedures.TEXTS.values().stream()
             .collect(Collectors.toMap(Sha256::hex, text -> Signature.of(text).orElseThrow()));
 
+    /** One object, so that an edit of such a policy revokes no reply that is under way. */
+    private static final Approvals EVERYTHING = new Approvals(SitePolicy.OPEN);
+
     private final SitePolicy policy;
     private final Map<Lineage, List<ApprovedShapes>> bySubject = new HashMap<>();
     private final Map<String, Signature> procedures = new HashMap<>();
@@ -40,8 +43,11 @@ public final class Approvals {
     }
 
     static Approvals of(SitePolicy policy, Path policyFile, LibraryConsent consent) throws IOException {
+        if (!policy.needsApprovals()) {
+            return EVERYTHING;
+        }
         Approvals approvals = new Approvals(policy);
-        for (String entry : policy.needsApprovals() ? policy.scripts() : Set.<String>of()) {
+        for (String entry : policy.scripts()) {
             if (LibraryConsent.concerns(entry)) {
                 approvals.procedures.putAll(consent.covers(entry) ? LIBRARY : Map.of());
             } else {

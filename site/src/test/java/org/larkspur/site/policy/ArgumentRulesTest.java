@@ -45,8 +45,12 @@ class ArgumentRulesTest {
             """;
     private static final DatasetName LOANS = new DatasetName("loans");
     private static final Schema SCHEMA = new Schema(List.of(
-            Column.number("income"), Column.number("debt"), Column.number("age"), new Column("term", Column.Kind.TEXT, List.of("long", "short"))));
-    private static final List<Holding> HELD = List.of(new Holding(new SiteId("north"), LOANS, SCHEMA, 1000, 0, new KeyDigest(1, 2)));
+            Column.number("income"),
+            Column.number("debt"),
+            Column.number("age"),
+            new Column("term", Column.Kind.TEXT, List.of("long", "short"))));
+    private static final List<Holding> HELD =
+            List.of(new Holding(new SiteId("north"), LOANS, SCHEMA, 1000, 0, new KeyDigest(1, 2)));
     private static final RowExpr X = RowExpr.source(LOANS, 4);
 
     @TempDir
@@ -94,7 +98,8 @@ class ArgumentRulesTest {
 
     @Test
     void aModelIsNotPutOnOtherColumns() throws IOException {
-        Map<String, Object> args = Map.of("model", "job:a round at north; model 1x1 2", "columns", "debt, age", "others", "age, debt");
+        Map<String, Object> args =
+                Map.of("model", "job:a round at north; model 1x1 2", "columns", "debt, age", "others", "age, debt");
         assertThat(screen("own.dml", SCRIPT, args).objection()).contains(Refusal.TYPED_IN);
     }
 
@@ -104,7 +109,11 @@ class ArgumentRulesTest {
         RowExpr debt = X.select(1);
         Cohort young = below(X.select(2), 30);
 
-        assertThat(screen.objectionTo(new Fragment.Cross(young, debt, debt.zip(BinaryOp.ADD, RowExpr.ONE).kept()), Set.of())).isEmpty();
+        assertThat(screen.objectionTo(
+                        new Fragment.Cross(
+                                young, debt, debt.zip(BinaryOp.ADD, RowExpr.ONE).kept()),
+                        Set.of()))
+                .isEmpty();
         for (Fragment forged : List.of(
                 new Fragment.Sums(Cohort.allOf(LOANS), debt),
                 new Fragment.Sums(below(X.select(2), 31), debt),
@@ -115,7 +124,8 @@ class ArgumentRulesTest {
                 new Fragment.Sums(young, debt.map(UnaryOp.EXP)),
                 new Fragment.Moments(young, X.kept(), X, RowExpr.ONE),
                 new Fragment.Extremes(young, debt, true))) {
-            assertThat(screen.objectionTo(forged, Set.of())).contains(new Verdict.Refused(Refusal.NOT_OF_THE_PROCEDURE));
+            assertThat(screen.objectionTo(forged, Set.of()))
+                    .contains(new Verdict.Refused(Refusal.NOT_OF_THE_PROCEDURE));
         }
     }
 
@@ -131,7 +141,8 @@ class ArgumentRulesTest {
     }
 
     private Optional<Refusal> objectionToTheLibraryUnder(String entry) throws IOException {
-        return screen(entry, Procedures.TEXTS.get("pca_eigen"), Map.of("columns", "debt")).objection();
+        return screen(entry, Procedures.TEXTS.get("pca_eigen"), Map.of("columns", "debt"))
+                .objection();
     }
 
     private static Cohort below(RowExpr column, double cut) {

@@ -14,10 +14,10 @@ import org.larkspur.protocol.codec.Identifiers;
  *
  * @param call of a procedure, whose arguments a site must see to judge them
  */
-record Asker(AnalystId analyst, Wire.Hash subject, Optional<Wire.Call> call) {
-    static Asker of(Submission submission) {
+record StepAuthor(AnalystId analyst, Wire.Hash subject, Optional<Wire.Call> call) {
+    static StepAuthor of(Submission submission) {
         Subject subject = Subject.of(submission.script(), submission.args());
-        return new Asker(
+        return new StepAuthor(
                 submission.analyst(),
                 Identifiers.encode(subject.lineage()),
                 Signature.of(submission.script())
