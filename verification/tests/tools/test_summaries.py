@@ -150,8 +150,8 @@ def test_means_of_a_whole_cohort_are_withheld_where_they_would_count_a_few_missi
 
 def test_a_filter_may_name_one_site_whose_rules_still_bind(lenders, pooled):
     assert lenders.count("credit_data", where='site("lender-03")') == np.sum(pooled.lender == 3)
-    with pytest.raises(errors.TooFewRows, match="lender-04"):
-        lenders.count("credit_data", where='site("lender-04") and Age >= 68')
+    with pytest.raises(errors.TooFewRows, match="lender-04 refused"):
+        lenders.count("credit_data", where='site("lender-04") and Age >= 63')
     with pytest.raises(ValueError, match="did you mean 'lender-0"):
         lenders.count("credit_data", where='site("lender-3")')
     for where in ('not site("lender-01")', 'site("lender-01") or Age > 30', 'site("lender-01") & site("lender-02")'):
