@@ -104,6 +104,8 @@ def test_a_logit_is_fitted_in_two_jobs_and_validated_in_one(client, encoding, tm
     with in_jobs(client, 2):
         model.fit("loans", "bad", COLUMNS, where='issued < "2022-01-01"')
     assert_matches_statsmodels(model, LOANS[early])
+    again = client.run(model.result_.script, model.result_.args)
+    assert_allclose(again["coefficients"], model.result_["coefficients"], rtol=1e-9)
     model.save(tmp_path / "model.json")
     with in_jobs(client, 1):
         found = larkspur.load(tmp_path / "model.json", client).validate("loans", "bad", where='issued >= "2022-01-01"')
