@@ -603,3 +603,26 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1490](1490-why-conjugate-gradient-is-run-32-times.md) | Why conjugate gradient is run 32 times |
 | [1491](1491-a-cheaper-run-at-the-centre.md) | A cheaper run at the centre |
 | [1492](1492-a-product-that-changed-its-bits.md) | A product that changed its bits |
+| [1500](1500-the-products-of-a-path.md) | The products of a path |
+| [1501](1501-one-bound-for-all-points.md) | One bound for all of a path's points |
+| [1502](1502-a-skeleton-from-made-up-rows.md) | A skeleton from made-up rows |
+| [1520](1520-guessing-a-path.md) | Guess a descent's path: which points to ask for, and when to stop |
+| [1521](1521-rare-categories-in-a-guess.md) | Learn each column's tail while guessing |
+| [1530](1530-no-ledger-for-two-kinds-of-leader.md) | No ledger has two kinds of leader |
+| [1531](1531-subtotals-without-labels.md) | Subtotals without labels, and `==` on a whole table |
+| [1532](1532-a-site-announces-its-currencies.md) | A site announces its currencies |
+| [1533](1533-a-seal-on-retired-fingerprints.md) | A checksum for the fingerprints of a retired table |
+| [1534](1534-a-shift-in-two-parts.md) | A shift in two parts |
+| [1535](1535-a-job-names-its-sites.md) | A job names its sites |
+| [1565](1565-a-site-judges-arguments-not-rehearsals.md) | A site judges arguments, not rehearsals |
+| [1566](1566-declared-segments-are-not-enough.md) | Declared segments are not enough |
+| [1580](1580-the-search-for-bins-inside-one-job.md) | The search for bins inside one job |
+| [1581](1581-a-probe-is-taken-as-given.md) | A probe's answer is taken as given |
+| [1595](1595-sharing-the-scan-by-service.md) | Sharing the scan by the service that a job has had |
+| [1596](1596-planning-a-step-and-the-links-threads.md) | Planning a step, and the links' threads |
+| [1610](1610-a-quadratic-shows-in-its-steps.md) | A quadratic shows in its steps |
+| [1611](1611-cohorts-share-their-rows-products.md) | Cohorts share their rows' products |
+| [1612](1612-small-costs-at-the-centre.md) | Small costs at the centre |
+| [1613](1613-as-many-jobs-as-cores.md) | As many jobs compute as there are cores |
+| [1630](1630-an-energy-that-uses-the-damping.md) | An energy that uses the damping |
+| [1631](1631-read-the-rule-from-the-errors.md) | Read a loop's rule from its errors |

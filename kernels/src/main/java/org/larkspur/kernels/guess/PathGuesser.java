@@ -102,13 +102,13 @@ public final class PathGuesser {
             known = new KnownPath(surrogate, Vectors.rows(points), Vectors.rows(gradients));
         }
 
-        Rehearsal rehearsal = new Rehearsal(descent, width, known::gradient);
-        double doubt = rehearsal.doubt();
+        TrialPath trial = new TrialPath(descent, width, known::gradient);
+        double doubt = trial.doubt();
         double error = doubt == 0 ? 0 : surrogate.errorPerNovelty() * doubt;
         if (asked) {
             budget.spend(points.rows(), error);
         }
-        planPass(rehearsal, error);
+        planPass(trial, error);
     }
 
     private List<Integer> mostNovel(Matrix path) {
@@ -118,24 +118,24 @@ public final class PathGuesser {
             }
             return path;
         };
-        return new Rehearsal(fixed, width, surrogate::gradient)
+        return new TrialPath(fixed, width, surrogate::gradient)
                 .chooseSteps(
                         LEFT_BY_A_PASS * LEFT_BY_A_PASS, Math.min(2 * MOST_IN_A_PASS, MOST_POINTS - surrogate.size()));
     }
 
-    private void planPass(Rehearsal rehearsal, double error) {
+    private void planPass(TrialPath trial, double error) {
         wanted = Optional.empty();
         gaveUp = Double.isNaN(error);
         if (gaveUp || error <= BELIEVED * target) {
             return;
         }
-        List<Integer> steps = rehearsal.chooseSteps(Math.max(LEFT_BY_A_PASS, AIM * target / error), MOST_IN_A_PASS);
+        List<Integer> steps = trial.chooseSteps(Math.max(LEFT_BY_A_PASS, AIM * target / error), MOST_IN_A_PASS);
         if (steps.isEmpty()) {
             return; // only rounding is left
         }
-        gaveUp = !budget.allows(steps.size(), rehearsal.steps()) || surrogate.size() + steps.size() > MOST_POINTS;
+        gaveUp = !budget.allows(steps.size(), trial.steps()) || surrogate.size() + steps.size() > MOST_POINTS;
         if (!gaveUp) {
-            wanted = Optional.of(rehearsal.pointsAt(steps));
+            wanted = Optional.of(trial.pointsAt(steps));
         }
     }
 }

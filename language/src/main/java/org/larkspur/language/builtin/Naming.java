@@ -83,7 +83,8 @@ public final class Naming {
                         .turned();
             case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
-            case "order", "rev", "matrix", "outer", "quantile", "fold", "siteRows", "lower.tri", "upper.tri" -> Labels.NONE;
+            case "order", "rev", "matrix", "outer", "quantile", "fold", "siteRows", "lower.tri", "upper.tri" ->
+                Labels.NONE;
             // One case with a guard would have the name compared with each of the others in turn.
             default ->
                 call.name().startsWith("row")

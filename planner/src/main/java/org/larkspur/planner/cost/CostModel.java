@@ -48,8 +48,8 @@ public final class CostModel {
         GroupRates group = ratesOf(groups.mapOf(design.datasets()).getFirst(), 0);
         int cols = design.cols();
         long rank = Math.min(turns, RANK_OF_A_PATH);
-        long out = group.sites() * Double.BYTES * (cols * (cols / 2 + 2 * rank + turns));
-        long in = group.sites() * Double.BYTES * rank * (3L * cols + turns);
+        long out = (long) group.sites() * Double.BYTES * (cols * (cols / 2 + 2 * rank + turns));
+        long in = (long) group.sites() * Double.BYTES * rank * (3L * cols + turns);
         double flops = (double) cols * cols + 8.0 * rank * cols + 4.0 * Math.min(rank * (cols + turns), turns * cols);
         double ofPass = group.secondsOfATrip() + cols * group.secondsPerColumn();
         return Estimate.of(

@@ -6,7 +6,7 @@ import java.util.function.BinaryOperator;
 import org.larkspur.algebra.Matrix;
 
 /** One run of a descent on guessed gradients: how much is unknown along it, and which of its points would tell most. */
-final class Rehearsal {
+final class TrialPath {
     /** Before this step the gradients may be too few to outweigh a penalty. */
     private static final int SETTLED = 16;
 
@@ -19,7 +19,7 @@ final class Rehearsal {
     private double gain;
 
     /** @param guess takes a point and an array for its novelty, like {@link Surrogate#gradient} */
-    Rehearsal(Descent descent, int width, BinaryOperator<double[]> guess) {
+    TrialPath(Descent descent, int width, BinaryOperator<double[]> guess) {
         sumOfGradients = new double[width];
         Matrix path = descent.path(point -> {
             double[] novelty = new double[Surrogate.NOVELTY_LENGTH];
