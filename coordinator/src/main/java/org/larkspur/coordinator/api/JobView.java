@@ -5,11 +5,13 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.JobError;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.jobs.JobStatus;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.recovery.TimeSpent;
 
 /** A job as the API shows it. */
 record JobView(
@@ -20,9 +22,11 @@ record JobView(
         Map<String, Double> estimatedError,
         List<String> printed,
         AttemptReport.Stats stats,
+        TimeSpent seconds,
         JobError error,
         String script,
         Map<String, Object> args,
+        List<String> sites,
         double tolerance) {
 
     /** What can be said of a job without reading the disk. */
@@ -55,6 +59,8 @@ record JobView(
         AttemptReport report = status.report();
         Map<String, Double> estimatedError = new LinkedHashMap<>();
         report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
+        List<String> named =
+                request.submission().sites().stream().map(SiteId::name).toList();
         return new JobView(
                 Summary.of(status.job()),
                 status.waitingFor().orElse(null),
@@ -63,9 +69,11 @@ record JobView(
                 estimatedError,
                 report.printed(),
                 report.stats(),
+                report.seconds(),
                 report.error(),
                 request.submission().script(),
                 request.submission().args(),
+                named.isEmpty() ? null : named,
                 request.options().tolerance());
     }
 }

@@ -14,6 +14,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.executor.PlanMemory;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.Probe;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -75,6 +76,23 @@ record DecodedWork(
         }
         long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
         return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, keptColumns, recalls);
+    }
+
+    /** The same work, charged also for what the site asks itself beside it. */
+    DecodedWork payingFor(List<Probe> probes) {
+        if (probes.isEmpty()) {
+            return this;
+        }
+        DecodedWork own = of(new Work(probes.stream().<Fragment>map(Probe::sums).toList(), Set.of()), 0);
+        return new DecodedWork(
+                work,
+                lineages,
+                datasets,
+                resultCells,
+                Math.min(bytes + own.bytes, WorkMemory.LARGEST_STEP),
+                planBytes + own.planBytes,
+                keptColumns,
+                recalls);
     }
 
     /** Its steps, and a third copy of their ranges, which is cut into rows for the pass. */
