@@ -18,7 +18,10 @@ Replaying only the aggregates beside the loop is cheap, and asks the sites only 
 
 ## What fuzzing found
 
-`descents.py` draws a design, a cohort, a spelling, a rule, a step, a test and outputs. COUNTS
+`descents.py` draws a design, a cohort, a spelling, a rule, a step, a test and outputs. Of 2,702 scripts, 924 ran ahead and 120 were stepped under a proof. None was wrong, or further from extended precision than its bound.
+That is short of the 2,000 that were wanted, and all of them ran before the cure for whole sums.
+
+Of the last 1,408, 654 ran ahead and 60 were stepped under a proof. The usual reasons for the rest: a step that no proof covers or a failure (118), a loss over other rows (117), rounding alone too wide (112), a refusal (92), and another update rule (65).
 
 The tally of reasons showed one costly miss. With `X` and `y` in two datasets, `y * log(p) + ...` was always stepped, since its cohort named the other dataset. The unit tests had one table.
 
