@@ -1,15 +1,15 @@
 """Reads the nodes while a trial runs: health, gauges, memory as the kernel counts it, and anchors."""
 
-import gzip
 import json
 import math
 import os
 import re
+import sqlite3
 import threading
 import time
 import urllib.error
 import urllib.request
-from contextlib import suppress
+from contextlib import closing, suppress
 from http.client import HTTPException
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -81,8 +81,8 @@ class Watch:
         return len(list(self._record.archives[site].glob("*.jsonl.gz")))
 
     def stored_replies(self) -> dict[str, int]:
-        """How many files each coordinator keeps for the next leader, beside those that its snapshot needs."""
-        return {node: stray_recovery_files(Path(self._cluster.nodes[node]["dir"])) for node in self.coordinators}
+        """How many pieces of recovery logs each coordinator keeps for the next leader."""
+        return {node: recovery_pieces(Path(self._cluster.nodes[node]["dir"])) for node in self.coordinators}
 
     def anchors(self, patience: float) -> dict:
         description = self._cluster.description
@@ -125,14 +125,12 @@ class Watch:
             time.sleep(gap)
 
 
-def stray_recovery_files(disk: Path) -> int:
-    """A snapshot needs the files of the jobs that were running when it was taken, and no others."""
-    files, named = list(disk.glob("ledger/*/sm/recovery-*")), ""
-    with suppress(OSError, ValueError):  # There may be no snapshot, or it is just being replaced.
-        snapshot = max(disk.glob("ledger/*/sm/image-*.json.gz"), key=os.path.getmtime)
-        rows = json.loads(gzip.decompress(snapshot.read_bytes()))["rows"]
-        named = json.dumps([row for row in rows if row["job"]["outcome"] is None])
-    return sum(file.name not in named for file in files)
+def recovery_pieces(disk: Path) -> int:
+    count = 0
+    for file in disk.glob("ledger/*/sm/ledger.db"):
+        with closing(sqlite3.connect(f"{file.as_uri()}?mode=ro", uri=True)) as database:
+            count += database.execute("SELECT count(*) FROM pieces WHERE document = 'RECOVERY'").fetchone()[0]
+    return count
 
 
 def process_status(pid: int) -> str:

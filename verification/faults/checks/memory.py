@@ -23,7 +23,7 @@ def check(record: Record, findings: Findings) -> None:
                 findings.violate("freed", f"{gauge} of {site} is {left:.0f} after all jobs have ended")
     for node, files in record.stored_replies.items():
         if files:
-            findings.violate("freed", f"{node} has {files} files of stored replies after all jobs have ended")
+            findings.violate("freed", f"{node} has {files} pieces of stored replies after all jobs have ended")
     for node in sorted(record.deaths):
         findings.violate("stays-up", f"{node} died by itself")
     for node in sorted(record.out_of_memory):

@@ -1,10 +1,9 @@
 """The checker's lesser claims have no patch that breaks the engine, so each is shown a made-up record that breaks it."""
 
-import gzip
-import json
 import math
 import os
 import socket
+import sqlite3
 import subprocess
 from types import SimpleNamespace
 
@@ -15,7 +14,7 @@ from ...faults.checks.findings import Findings
 from ...faults.modellers import Poisson
 from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record
 from ...faults.sizes import SIZES
-from ...faults.watch import listening_ports, memory_cap, stray_recovery_files
+from ...faults.watch import listening_ports, memory_cap, recovery_pieces
 from ...faults.work import Products
 from ...harness.command import ROOT
 
@@ -117,13 +116,13 @@ def test_only_a_partner_that_opts_in_may_listen(site, masked_joins, wrong):
     assert violated(perimeter, record) == ({"dials-out"} if wrong else set())
 
 
-@pytest.mark.parametrize("pack, outcome, stray", [("a", None, 0), ("a", "COMPLETED", 1), ("b", None, 1)])
-def test_only_a_job_that_ran_at_the_last_snapshot_may_leave_stored_replies(tmp_path, pack, outcome, stray):
+@pytest.mark.parametrize("document, stray", [("OUTPUTS", 0), ("RECOVERY", 1)])
+def test_stored_replies_are_seen_in_a_ledger(tmp_path, document, stray):
     (folder := tmp_path / "ledger" / "group" / "sm").mkdir(parents=True)
-    row = {"job": {"outcome": outcome}, "documents": {"RECOVERY": [{"pack": f"recovery-{pack}"}]}}
-    (folder / "image-1-9.json.gz").write_bytes(gzip.compress(json.dumps({"rows": [row]}).encode()))
-    (folder / "recovery-a").touch()
-    assert stray_recovery_files(tmp_path) == stray
+    database = sqlite3.connect(folder / "ledger.db")
+    database.executescript(f"CREATE TABLE pieces AS SELECT '{document}' AS document")
+    database.close()
+    assert recovery_pieces(tmp_path) == stray
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/net/tcp"), reason="the checker needs Linux")

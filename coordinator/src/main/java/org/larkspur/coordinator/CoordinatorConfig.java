@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,6 +25,9 @@ import org.larkspur.protocol.identity.Credentials;
  * @param tokensFile a line for each token: its SHA-256 in hexadecimal, a space and the analyst's name
  * @param bindHost the interface on which the three ports are opened
  * @param wanMbit what its wide-area link carries each way, by which plans are priced; 1000 if it is left out
+ * @param retentionDays for how long an ended job is kept; the leader's setting counts
+ * @param retentionJobs how many ended jobs the analysts may hold together
+ * @param retentionGib how much their scripts, plans and results may take together
  * @param sites every site of the consortium
  * @param coordinators all of them, this one included
  */
@@ -40,8 +44,16 @@ public record CoordinatorConfig(
         int sitePort,
         int ledgerPort,
         double wanMbit,
+        double retentionDays,
+        int retentionJobs,
+        double retentionGib,
         List<String> sites,
         List<Peer> coordinators) {
+    private static final double GIB = 1 << 30;
+    public static final double RETENTION_DAYS =
+            (double) Retention.STANDARD.age().toDays();
+    public static final int RETENTION_JOBS = Retention.STANDARD.jobs();
+    public static final double RETENTION_GIB = Retention.STANDARD.bytes() / GIB;
 
     /**
      * @param api where analysts are sent when it leads
@@ -57,6 +69,9 @@ public record CoordinatorConfig(
     public CoordinatorConfig {
         if (!(wanMbit > 0)) {
             throw new IllegalArgumentException("wan_mbit must be positive");
+        }
+        if (!(retentionDays > 0 && retentionJobs > 0 && retentionGib > 0)) {
+            throw new IllegalArgumentException("retention_days, retention_jobs and retention_gib must be positive");
         }
         sites = List.copyOf(sites);
         coordinators = List.copyOf(coordinators);
@@ -76,7 +91,18 @@ public record CoordinatorConfig(
     }
 
     public static CoordinatorConfig read(Path file) throws IOException {
-        return JsonFile.read(file, CoordinatorConfig.class, Map.of("wan_mbit", "1000"));
+        return JsonFile.read(
+                file,
+                CoordinatorConfig.class,
+                Map.of(
+                        "wan_mbit",
+                        "1000",
+                        "retention_days",
+                        RETENTION_DAYS,
+                        "retention_jobs",
+                        RETENTION_JOBS,
+                        "retention_gib",
+                        RETENTION_GIB));
     }
 
     CoordinatorConfig withSites(List<String> others) {
@@ -93,6 +119,9 @@ public record CoordinatorConfig(
                 sitePort,
                 ledgerPort,
                 wanMbit,
+                retentionDays,
+                retentionJobs,
+                retentionGib,
                 others,
                 coordinators);
     }
@@ -115,12 +144,24 @@ public record CoordinatorConfig(
                 .stream().map(port -> new InetSocketAddress(bindHost, port)).toList();
     }
 
+    public LedgerConfig ledger() throws IOException {
+        return ledger(Credentials.load(ca, certificate, privateKey));
+    }
+
     LedgerConfig ledger(Credentials credentials) {
         Map<String, InetSocketAddress> peers = coordinators.stream()
                 .filter(peer -> !peer.name().equals(name))
                 .collect(Collectors.toMap(Peer::name, Peer::ledgerAddress));
         return new LedgerConfig(
-                credentials, stateDir, markDir, new InetSocketAddress(bindHost, ledgerPort), peers, Retention.STANDARD);
+                credentials, stateDir, markDir, new InetSocketAddress(bindHost, ledgerPort), peers, retention());
+    }
+
+    Retention retention() {
+        return new Retention(
+                Duration.ofMillis((long) (retentionDays * Duration.ofDays(1).toMillis())),
+                retentionJobs,
+                (long) (retentionGib * GIB),
+                Retention.STANDARD.logEntries());
     }
 
     ApiConfig api(Credentials credentials) {

@@ -27,7 +27,10 @@ import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
+import org.larkspur.coordinator.ledger.migration.InheritedJobs;
+import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
 import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
@@ -140,7 +143,10 @@ public final class CoordinatorNode implements AutoCloseable {
         Metrics.addRegistry(meters);
         parts.push(() -> Metrics.removeRegistry(meters));
 
-        ledger = own(new Ledger(config.ledger(credentials)));
+        LedgerConfig ledgerConfig = config.ledger(credentials);
+        Migration.run(ledgerConfig);
+        ledger = own(new Ledger(ledgerConfig));
+        own(new InheritedJobs(ledgerConfig, ledger.imports()));
         LedgerRegister register = own(new LedgerRegister(ledger));
         ledger.siteLists().show(config.sites());
         MembershipReview membership = own(new MembershipReview(config, register, ledger.siteLists()));

@@ -87,6 +87,9 @@ class CoordinatorNodeTest {
                         freePort(),
                         self.ledgerAddress().getPort(),
                         1000,
+                        CoordinatorConfig.RETENTION_DAYS,
+                        CoordinatorConfig.RETENTION_JOBS,
+                        CoordinatorConfig.RETENTION_GIB,
                         List.of("lender"),
                         peers)
                 .write(file);

@@ -45,6 +45,8 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.ledger.Retention;
+import org.larkspur.coordinator.ledger.migration.InheritedJobs;
+import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -178,12 +180,14 @@ public final class Coordinators implements AutoCloseable {
         public final Path markDir;
         public volatile Ledger ledger;
         public ApiServer api;
+        public LedgerConfig config;
         public volatile Runnable beforeLeading = () -> {};
         /** As its API is told at the next start. The certificate itself stays valid, so that tests can still connect. */
         public Instant certifiedUntil = Instant.MAX;
 
         private final Credentials credentials;
         private Jobs jobs;
+        private InheritedJobs inherited;
 
         private Node(String name) {
             this.name = name;
@@ -197,7 +201,10 @@ public final class Coordinators implements AutoCloseable {
             others(this)
                     .forEach(peer ->
                             peers.put(peer.name, cables.get(List.of(this, peer)).address()));
-            ledger = new Ledger(new LedgerConfig(credentials, stateDir, markDir, ledgerAddress, peers, retention));
+            config = new LedgerConfig(credentials, stateDir, markDir, ledgerAddress, peers, retention);
+            Migration.run(config);
+            ledger = new Ledger(config);
+            inherited = new InheritedJobs(config, ledger.imports());
             jobs = new Jobs(ledger, engine, limits, _ -> Optional.empty());
             Map<String, URI> apis = nodes.stream().collect(Collectors.toMap(node -> node.name, Node::uri));
             api = new ApiServer(
@@ -216,6 +223,7 @@ public final class Coordinators implements AutoCloseable {
         /** As good as a crash: the ledger writes nothing on its way out. */
         public void stop() throws IOException {
             if (ledger != null) {
+                inherited.close();
                 ledger.close();
                 ledger = null;
                 api.close();

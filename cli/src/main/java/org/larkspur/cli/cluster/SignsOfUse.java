@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.cli.Folders;
+import org.larkspur.coordinator.ledger.LedgerDatabase;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.store.SiteStore;
 
@@ -30,14 +31,16 @@ final class SignsOfUse {
         }
     }
 
-    /** A ledger keeps scripts and results in packs. */
+    /** A ledger keeps its jobs in a database, or in packs until it has been migrated. */
     private static boolean holdsJobsOrReleases(RunFolder.Node node) throws IOException {
         try (Stream<Path> files = Files.walk(node.root())) {
             for (Path file :
                     files.filter(path -> !path.startsWith(node.source())).toList()) {
                 String name = file.getFileName().toString();
                 if (Files.isRegularFile(file)
-                        && (name.startsWith("pack-") || (name.endsWith(".jsonl") && hasRelease(file)))) {
+                        && (name.startsWith("pack-")
+                                || (name.equals(LedgerDatabase.FILE) && LedgerDatabase.holdsJobs(file))
+                                || (name.endsWith(".jsonl") && hasRelease(file)))) {
                     return true;
                 }
             }

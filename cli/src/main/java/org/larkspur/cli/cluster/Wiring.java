@@ -72,6 +72,9 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
                 ports.hub(name),
                 ports.ledger(name),
                 layout.conditions().mbit(),
+                CoordinatorConfig.RETENTION_DAYS,
+                CoordinatorConfig.RETENTION_JOBS,
+                CoordinatorConfig.RETENTION_GIB,
                 layout.sites(),
                 peers);
     }

@@ -19,10 +19,12 @@ import org.larkspur.cli.cluster.ClusterCommand;
 import org.larkspur.cli.doctor.DoctorCommand;
 import org.larkspur.cli.generate.GenerateCommand;
 import org.larkspur.cli.node.AuthorityCommand;
+import org.larkspur.cli.node.BackupCommand;
 import org.larkspur.cli.node.CoordinatorCommand;
 import org.larkspur.cli.node.EnrolCommand;
 import org.larkspur.cli.node.PublishCommand;
 import org.larkspur.cli.node.RecordLossCommand;
+import org.larkspur.cli.node.RestoreCommand;
 import org.larkspur.cli.node.SchemaCommand;
 import org.larkspur.cli.node.SiteCommand;
 import org.larkspur.cli.node.SparkCommand;
@@ -65,6 +67,8 @@ import picocli.CommandLine.ScopeType;
             AnchorCommand.class,
             AuditCommand.class,
             RecordLossCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             GenerateCommand.class,
             AutoComplete.GenerateCompletion.class
         })

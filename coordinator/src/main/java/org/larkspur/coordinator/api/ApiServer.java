@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -65,6 +66,7 @@ public final class ApiServer implements AutoCloseable {
                     "/metrics",
                     http -> http.contentType("text/plain; version=0.0.4").result(meters.scrape()));
             settings.routes.exception(Exception.class, this::fail);
+            settings.routes.exception(UncheckedIOException.class, (failure, http) -> fail(failure.getCause(), http));
             settings.routes.exception(HttpResponseException.class, this::fail);
         });
     }

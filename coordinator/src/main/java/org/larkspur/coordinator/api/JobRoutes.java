@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,6 +15,7 @@ import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.JobStatus;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.JobCursor;
 
 /** Submitting, watching and cancelling jobs, and fetching what they wrote. */
 final class JobRoutes {
@@ -45,13 +48,18 @@ final class JobRoutes {
 
     void list(AnalystId analyst, Context http) {
         int limit = (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
-        ApiJson.reply(
-                http,
-                Map.of(
-                        "jobs",
-                        jobs.list(analyst, limit).stream()
-                                .map(JobView.Summary::of)
-                                .toList()));
+        String cursor = http.queryParam("before");
+        JobCursor before = cursor == null
+                ? JobCursor.NEWEST
+                : JobCursor.parse(cursor)
+                        .orElseThrow(() -> Rejection.malformed("'before' must be the 'next' of an earlier reply"));
+        List<Job> found = jobs.list(analyst, before, limit + 1);
+        Map<String, Object> page = new LinkedHashMap<>();
+        page.put("jobs", found.stream().limit(limit).map(JobView.Summary::of).toList());
+        if (limit > 0 && found.size() > limit) {
+            page.put("next", JobCursor.at(found.get(limit - 1)).text());
+        }
+        ApiJson.reply(http, page);
     }
 
     void show(AnalystId analyst, Context http) throws IOException, InterruptedException {

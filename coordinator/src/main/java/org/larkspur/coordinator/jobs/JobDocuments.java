@@ -38,7 +38,7 @@ public final class JobDocuments {
 
     private static final String SHARE_IS_FULL = "your recent jobs fill your share of the space for results";
     private static final String WAIT_FOR_ROOM =
-            "Each is kept for 30 days. Try again when your oldest jobs have reached that age.";
+            "Try again when your oldest jobs have expired, or ask the operator for more room.";
 
     private static final JobError LOST = new JobError(
             ErrorCode.INTERNAL,
@@ -93,7 +93,7 @@ public final class JobDocuments {
         return ledger.job(id).map(Job::hasEnded).orElse(true);
     }
 
-    /** An empty document is what {@link Command.GiveUp} leaves. */
+    /** An empty document is what {@code JobRow.givenUp} leaves. */
     AttemptReport report(JobId id) throws IOException {
         byte[] report = ledger.read(id, Document.REPORT);
         return report.length == 0 ? AttemptReport.BLANK.failed(LOST) : JSON.readValue(report, AttemptReport.class);

@@ -2,7 +2,6 @@ package org.larkspur.coordinator.jobs;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -16,6 +15,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.JobCursor;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
@@ -161,12 +161,9 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     /** The newest first. */
-    public List<Job> list(AnalystId analyst, int limit) {
+    public List<Job> list(AnalystId analyst, JobCursor before, int limit) {
         confirmLead();
-        return ledger.jobsOf(analyst).stream()
-                .sorted(Comparator.comparingLong(Job::acceptedAt).reversed())
-                .limit(limit)
-                .toList();
+        return ledger.jobsOf(analyst, before, limit);
     }
 
     /** Cheap, and may pass for a moment after the lead is lost. */

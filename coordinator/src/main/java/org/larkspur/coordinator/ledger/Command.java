@@ -33,19 +33,12 @@ public sealed interface Command {
     record Fail(JobId job, long time) implements Command {}
 
     /**
-     * Brings back one piece of a document of a job that has ended, at the coordinators that lack it. Where the job has
-     * ended otherwise, or has that piece, it only starts the job's retention anew. So it may be repeated, and holds in any
-     * leader term.
-     */
-    record Restore(Job job, Document document, int index) implements Command {}
-
-    /**
-     * Fails a job that the ledgers can no longer finish, with an empty report: one that has not ended, or one that is only
-     * partly restored. Has no effect where the job is unknown or whole, or has ended since. Holds in any leader term.
+     * Takes in a job that has ended in another ledger. Where it has ended here too, this only supplies pieces that were
+     * lost, and starts its retention anew. So it may be repeated, and holds in any leader term.
      *
-     * @param job as its writer last saw it
+     * @param displaced jobs that are forgotten in the same step
      */
-    record GiveUp(Job job, long time) implements Command {}
+    record Import(JobRow row, List<JobId> displaced) implements Command {}
 
     /** Keeps a small value on behalf of the sites: what one has announced, or the head of its boundary log. */
     record Put(String key, byte[] value) implements Command {}
@@ -53,8 +46,12 @@ public sealed interface Command {
     /** Opens a leader term, whose term is greater than any before it and no less than {@code leastTerm}. */
     record Inaugurate(long leastTerm) implements Command {}
 
-    /** Moves the ledger's clock, by which jobs are kept, by no more than the time for which its writer has led. */
-    record Age(long millis) implements Command {}
+    /**
+     * Moves the ledger's clock, by no more than the time for which its writer has led, and forgets the oldest jobs.
+     *
+     * @param keptMillis the leader's setting, so that all coordinators forget the same jobs
+     */
+    record Age(long millis, long keptMillis, int mostForgotten) implements Command {}
 
     /** Changes nothing. That it commits proves that its writer still leads. */
     record Confirm() implements Command {}

@@ -14,6 +14,8 @@ import org.larkspur.protocol.disk.Durable;
  * is far smaller than a sector, so it is overwritten in place; one that fails its checksum counts as missing.
  */
 final class HighWaterMark implements Closeable {
+    static final String FILE = "ledger.mark";
+
     private static final int BYTES = Position.BYTES + 2 * Long.BYTES;
 
     /** Not a channel, which an interrupt would close for good. */
@@ -25,7 +27,7 @@ final class HighWaterMark implements Closeable {
 
     HighWaterMark(Path folder) throws IOException {
         Durable.createFolder(folder);
-        file = new RandomAccessFile(folder.resolve("ledger.mark").toFile(), "rw");
+        file = new RandomAccessFile(folder.resolve(FILE).toFile(), "rw");
         Durable.sync(folder);
         if (file.length() == BYTES + Integer.BYTES) {
             byte[] content = new byte[BYTES];

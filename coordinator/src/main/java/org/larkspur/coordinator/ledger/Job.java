@@ -33,11 +33,11 @@ public record Job(
         return new Job(id, analyst, requestId, acceptedAt, number, attempt == 0 ? time : startedAt, null, 0);
     }
 
-    Job withoutRequestId() {
+    public Job withoutRequestId() {
         return new Job(id, analyst, null, acceptedAt, attempt, startedAt, outcome, endedAt);
     }
 
-    boolean hasEndedAs(Job other) {
+    public boolean hasEndedAs(Job other) {
         return withoutRequestId().equals(other.withoutRequestId());
     }
 

@@ -1,134 +1,206 @@
 package org.larkspur.coordinator.ledger;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
-import org.larkspur.coordinator.ledger.Job.Outcome;
+import org.larkspur.coordinator.ledger.JobRows.Stored;
 
-/** The replicated state: what the entries of the log add up to. One thread applies them, and any may read. */
-final class JobTable {
-    /**
-     * A job and where its documents lie.
-     *
-     * @param endedOnClock the ledger's clock when the job ended
-     */
-    record Row(Job job, Map<Document, List<Extent>> documents, long endedOnClock) {
-        Stream<Extent> extents() {
-            return documents.values().stream().flatMap(List::stream);
-        }
+/**
+ * The replicated state: what the entries of the log add up to, in a database. One thread applies them, and any may read.
+ * Changes reach the file together, at the next {@link #commit}.
+ */
+public final class JobTable implements Closeable {
+    private static final int ROWS_AT_A_TIME = 64;
+    private static final int PAGES_FREED_AT_A_TIME = 2048;
 
-        long bytes() {
-            return extents().mapToLong(Extent::length).sum();
-        }
-
-        Stream<Extent> extents(Document document) {
-            return documents.getOrDefault(document, List.of()).stream();
-        }
-
-        /** The report is written, and restored, last. The documents of a job that has one never change. */
-        boolean isWhole() {
-            return documents.containsKey(Document.REPORT);
-        }
-
-        Row without(Document document) {
-            Map<Document, List<Extent>> rest = new HashMap<>(documents);
-            rest.remove(document);
-            return new Row(job, rest, endedOnClock);
-        }
+    /** Gives the bytes of small pieces. */
+    public interface Contents {
+        byte[] at(JobRow.Place place) throws IOException;
     }
 
-    /** @param rows the ended jobs in the order that they ended, then the others in the order that they came */
-    record Image(long term, List<Row> rows, Map<String, byte[]> values, long clock) {
-        static final Image EMPTY = new Image(0, List.of(), Map.of(), 0);
+    public interface Visitor {
+        /** @param contents of this row, unchecked */
+        void visit(JobRow row, Contents contents) throws IOException, InterruptedException;
     }
 
-    private record RequestKey(AnalystId analyst, String requestId) {}
-
-    private final PackFiles packs;
-    private final LinkedHashMap<JobId, Row> unfinished = new LinkedHashMap<>();
-    private final EndedJobs ended;
-    private final Map<RequestKey, JobId> requests = new HashMap<>();
-    private final Map<String, byte[]> values;
+    private final Database database;
+    private final JobRows rows;
+    private final Map<String, byte[]> values = new HashMap<>();
+    private TermIndex lastEntry;
     private long term;
-    /** In milliseconds. It is 0 until the first {@link Command.Age}, and owes nothing to any wall clock. */
     private long clock;
+    private boolean changing;
 
-    private long droppedBytes;
-
-    JobTable(Image image, Retention retention, PackFiles packs) {
-        ended = new EndedJobs(retention, job -> requests.remove(new RequestKey(job.analyst(), job.requestId())));
-        this.packs = packs;
-        term = image.term();
-        clock = image.clock();
-        values = new HashMap<>(image.values());
-        image.rows().forEach(this::store);
+    public JobTable(Path file) throws IOException {
+        database = Database.toWrite(file);
+        try {
+            Head head = Head.readFrom(database);
+            database.script("PRAGMA journal_mode = WAL");
+            lastEntry = head.lastEntry();
+            term = head.term();
+            clock = head.clock();
+            rows = new JobRows(database, head);
+            database.list(
+                            "SELECT json, hash FROM site_values",
+                            row -> Hashed.read(row).as(Command.Put.class))
+                    .forEach(put -> values.put(put.key(), put.value()));
+            if (values.size() != head.values()) {
+                throw new DamagedLedger(file + " has lost a value that it kept for the sites");
+            }
+        } catch (IOException | RuntimeException e) {
+            database.close();
+            throw e;
+        }
     }
 
     /** @return false if the entry is void, because its leader term is over */
-    synchronized boolean apply(LedgerEntry entry) throws IOException {
+    public synchronized boolean apply(LedgerEntry entry) throws IOException {
         if (entry.term() != term && !holdsInAnyTerm(entry.command())) {
             return false;
         }
+        begin();
         switch (entry.command()) {
             case Command.Accept accept -> accept(accept, entry);
-            case Command.Start(AttemptId attempt, long time) -> start(attempt, time, entry);
-            case Command.Resume(AttemptId attempt) -> resume(attempt, entry);
+            case Command.Start(AttemptId attempt, long time) ->
+                change(
+                        rows.unfinished(attempt.job())
+                                .filter(job ->
+                                        attempt.number() > job.row().job().attempt()),
+                        entry,
+                        row -> row.withoutAttempt().as(row.job().started(attempt.number(), time), clock));
+            case Command.Resume(AttemptId attempt) ->
+                change(current(attempt), entry, row -> row.without(Document.OUTPUTS));
             case Command.Checkpoint checkpoint -> checkpoint(checkpoint, entry);
-            case Command.Extend(AttemptId attempt) -> extend(attempt, entry);
-            case Command.Complete(AttemptId attempt, long time) -> complete(attempt, time, entry);
-            case Command.Fail(JobId id, long time) -> fail(id, time, entry);
-            case Command.Restore restore -> restore(restore, entry);
-            case Command.GiveUp(Job job, long time) -> giveUp(job, time);
-            case Command.Put(String key, byte[] value) -> values.put(key, value);
+            case Command.Extend(AttemptId attempt) -> change(current(attempt), entry, row -> row);
+            case Command.Complete(AttemptId attempt, long time) ->
+                change(
+                        current(attempt),
+                        entry,
+                        row -> row.without(Document.RECOVERY).as(row.job().ended(Job.Outcome.COMPLETED, time), clock));
+            case Command.Fail(JobId id, long time) ->
+                change(
+                        rows.unfinished(id),
+                        entry,
+                        row -> row.withoutAttempt().as(row.job().ended(Job.Outcome.FAILED, time), clock));
+            case Command.Import imported -> takeIn(imported, entry);
+            case Command.Put put -> put(put);
             case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
-            case Command.Age(long millis) -> {
-                clock += millis;
-                ended.expire(clock);
-            }
+            case Command.Age age -> age(age);
             case Command.Confirm() -> {}
         }
         return true;
     }
 
-    synchronized long term() {
+    /** Ends the transaction, with the entry that it reaches. The log must keep that entry until the next {@link #flush}. */
+    public synchronized void commit(TermIndex reached) throws IOException {
+        begin();
+        new Head(
+                        Head.FORMAT,
+                        reached.getTerm(),
+                        reached.getIndex(),
+                        term,
+                        clock,
+                        rows.hash(),
+                        rows.unfinished().size(),
+                        values.size())
+                .writeTo(database);
+        database.run("COMMIT");
+        changing = false;
+        lastEntry = reached;
+    }
+
+    /** Makes all commits durable, and returns the entry that they reach. Most of the work holds up no entry. */
+    public TermIndex flush() throws IOException {
+        try (Database beside = Database.toWrite(database.file())) {
+            beside.run("PRAGMA wal_checkpoint(PASSIVE)");
+            // Again, for what was written during the first, which after a long read may be much.
+            beside.run("PRAGMA wal_checkpoint(PASSIVE)");
+        }
+        synchronized (this) {
+            if (2 * database.number("PRAGMA freelist_count") > database.number("PRAGMA page_count")) {
+                database.script("PRAGMA incremental_vacuum(" + PAGES_FREED_AT_A_TIME + ")");
+            }
+            database.checkpoint();
+            return lastEntry;
+        }
+    }
+
+    /** Sets a row by no entry, so only for a table that is not in service. */
+    public synchronized void set(JobRow row, Contents contents) throws IOException {
+        begin();
+        rows.write(rows.find(row.job().id()), row, contents);
+    }
+
+    /** As {@link #set}. */
+    synchronized void forget(JobId id) throws IOException {
+        begin();
+        Optional<Stored> stored = rows.find(id);
+        if (stored.isPresent()) {
+            rows.delete(stored.get());
+        }
+    }
+
+    /** As {@link #set}, for all that is not a job. */
+    public synchronized void resumeFrom(long leaderTerm, long ledgerClock, Map<String, byte[]> siteValues)
+            throws IOException {
+        begin();
+        term = leaderTerm;
+        clock = ledgerClock;
+        for (Map.Entry<String, byte[]> value : siteValues.entrySet()) {
+            put(new Command.Put(value.getKey(), value.getValue()));
+        }
+    }
+
+    public synchronized TermIndex lastEntry() {
+        return lastEntry;
+    }
+
+    public synchronized long term() {
         return term;
     }
 
-    synchronized Optional<Row> row(JobId id) {
-        return Optional.ofNullable(unfinished.getOrDefault(id, ended.get(id)));
+    public synchronized long clock() {
+        return clock;
     }
 
-    synchronized Optional<Job> requested(AnalystId analyst, String requestId) {
-        return Optional.ofNullable(requests.get(new RequestKey(analyst, requestId)))
-                .flatMap(this::row)
-                .map(Row::job);
+    synchronized long hash() {
+        return rows.hash();
     }
 
-    /** Whether {@link Command.Restore} has something to add here, for a job that has ended elsewhere. */
-    synchronized boolean lacks(Job job) {
-        Row row = ended.get(job.id());
-        return row == null || isPartlyRestored(row, job);
+    public synchronized Optional<JobRow> row(JobId id) throws IOException {
+        return rows.find(id).map(Stored::row);
     }
 
-    synchronized boolean isFull(AnalystId analyst, int moreJobs) {
-        return ended.isFull(analyst, moreJobs);
+    synchronized Optional<Job> requested(AnalystId analyst, String requestId) throws IOException {
+        return rows.requested(analyst, requestId).map(stored -> stored.row().job());
+    }
+
+    synchronized boolean isFull(AnalystId analyst, int moreJobs, Retention retention) {
+        return rows.shares().isFull(analyst, moreJobs, retention);
+    }
+
+    synchronized boolean hasJobsOlderThan(Duration age) throws IOException {
+        return !rows.endedBefore(clock - age.toMillis(), 1).isEmpty();
     }
 
     synchronized List<Job> unfinished() {
-        return unfinished.values().stream().map(Row::job).toList();
+        return jobsIn(rows.unfinished());
     }
 
-    synchronized List<Job> jobsOf(AnalystId analyst) {
-        return rows().map(Row::job).filter(job -> job.analyst().equals(analyst)).toList();
+    synchronized List<Job> newestOf(AnalystId analyst, JobCursor before, int limit) throws IOException {
+        return jobsIn(rows.newestOf(analyst, before, limit));
     }
 
     synchronized Map<String, byte[]> valuesWithPrefix(String prefix) {
@@ -137,49 +209,73 @@ final class JobTable {
         return found;
     }
 
-    /** Of recovery logs, since this table was made. A snapshot frees the disk of them. */
-    synchronized long droppedBytes() {
-        return droppedBytes;
+    synchronized boolean namesFile(String name) throws IOException {
+        return rows.namesFile(name);
     }
 
-    synchronized int size() {
-        return unfinished.size() + ended.size();
+    /** A small piece, checked against its hash. */
+    public synchronized byte[] read(JobRow.Place place) throws IOException {
+        Optional<Stored> stored = rows.find(place.job());
+        byte[] bytes = stored.isPresent() ? rows.bytesAt(stored.get().number(), place) : new byte[0];
+        if (!place.piece().matches(bytes)) {
+            throw new IOException("the %s of job %s is damaged or gone".formatted(place.document(), place.job()));
+        }
+        return bytes;
     }
 
-    synchronized Image image() {
-        return new Image(term, rows().toList(), Map.copyOf(values), clock);
+    /** Puts back the bytes that a small piece had, unless the job has dropped it since. */
+    synchronized void mend(JobRow.Place place, byte[] bytes) throws IOException {
+        Optional<Stored> stored = rows.find(place.job());
+        if (stored.isPresent() && stored.get().row().places().contains(place)) {
+            rows.writePiece(stored.get().number(), place, bytes);
+        }
+    }
+
+    /** A few rows at a time, so that entries are applied meanwhile. */
+    public void forEach(Visitor visitor) throws IOException, InterruptedException {
+        for (List<Stored> some = after(0);
+                !some.isEmpty();
+                some = after(some.getLast().number())) {
+            for (Stored stored : some) {
+                visitor.visit(stored.row(), place -> bytesAt(stored.number(), place));
+            }
+        }
+    }
+
+    /** Drops what has not been committed. */
+    @Override
+    public synchronized void close() throws IOException {
+        database.close();
+    }
+
+    private synchronized List<Stored> after(long number) throws IOException {
+        return rows.after(number, ROWS_AT_A_TIME);
+    }
+
+    private synchronized byte[] bytesAt(long number, JobRow.Place place) throws IOException {
+        return rows.bytesAt(number, place);
+    }
+
+    private static List<Job> jobsIn(Collection<Stored> found) {
+        return found.stream().map(stored -> stored.row().job()).toList();
     }
 
     private static boolean holdsInAnyTerm(Command command) {
-        return command instanceof Command.Inaugurate
-                || command instanceof Command.Restore
-                || command instanceof Command.GiveUp;
+        return command instanceof Command.Inaugurate || command instanceof Command.Import;
+    }
+
+    private void begin() throws IOException {
+        if (!changing) {
+            database.run("BEGIN IMMEDIATE");
+            changing = true;
+        }
     }
 
     private void accept(Command.Accept accept, LedgerEntry entry) throws IOException {
-        if (row(accept.job()).isEmpty()
-                && requested(accept.analyst(), accept.requestId()).isEmpty()) {
-            write(
-                    new Job(accept.job(), accept.analyst(), accept.requestId(), accept.time(), 0, 0, null, 0),
-                    Map.of(),
-                    entry.attachments());
-        }
-    }
-
-    private void start(AttemptId attempt, long time, LedgerEntry entry) throws IOException {
-        Row row = unfinished.get(attempt.job());
-        if (row != null && attempt.number() > row.job().attempt()) {
-            write(
-                    row.job().started(attempt.number(), time),
-                    dropRecovery(row).without(Document.OUTPUTS).documents(),
-                    entry.attachments());
-        }
-    }
-
-    private void resume(AttemptId attempt, LedgerEntry entry) throws IOException {
-        Row row = current(attempt);
-        if (row != null) {
-            write(row.job(), row.without(Document.OUTPUTS).documents(), entry.attachments());
+        if (rows.find(accept.job()).isEmpty()
+                && rows.requested(accept.analyst(), accept.requestId()).isEmpty()) {
+            Job job = new Job(accept.job(), accept.analyst(), accept.requestId(), accept.time(), 0, 0, null, 0);
+            write(Optional.empty(), new JobRow(job, Map.of(), 0), entry);
         }
     }
 
@@ -188,124 +284,59 @@ final class JobTable {
         for (Command.Checkpoint.Piece piece : checkpoint.pieces()) {
             byte[] bytes = new byte[piece.length()];
             pieces.get(bytes);
-            Row row = current(piece.attempt());
-            if (row == null) {
-                droppedBytes += bytes.length;
-            } else {
-                write(row.job(), row.documents(), Map.of(Document.RECOVERY, bytes));
-            }
+            change(
+                    current(piece.attempt()),
+                    new LedgerEntry(term, checkpoint, Map.of(Document.RECOVERY, bytes)),
+                    row -> row);
         }
     }
 
-    private Row dropRecovery(Row row) throws IOException {
-        droppedBytes += row.extents(Document.RECOVERY).mapToLong(Extent::length).sum();
-        packs.dropRecovery(row.job().id());
-        return row.without(Document.RECOVERY);
-    }
-
-    private void extend(AttemptId attempt, LedgerEntry entry) throws IOException {
-        Row row = current(attempt);
-        if (row != null) {
-            write(row.job(), row.documents(), entry.attachments());
-        }
-    }
-
-    private void complete(AttemptId attempt, long time, LedgerEntry entry) throws IOException {
-        Row row = current(attempt);
-        if (row != null) {
-            write(row.job().ended(Outcome.COMPLETED, time), dropRecovery(row).documents(), entry.attachments());
-            applyOldRetention(time);
-        }
-    }
-
-    private void fail(JobId id, long time, LedgerEntry entry) throws IOException {
-        Row row = unfinished.get(id);
-        if (row != null) {
-            write(
-                    row.job().ended(Outcome.FAILED, time),
-                    dropRecovery(row).without(Document.OUTPUTS).documents(),
-                    entry.attachments());
-            applyOldRetention(time);
-        }
-    }
-
-    private void restore(Command.Restore restore, LedgerEntry entry) throws IOException {
-        Job job = restore.job();
-        Row row = ended.get(job.id());
-        if (row == null && restore.document() == Document.REQUEST && restore.index() == 0) {
-            if (unfinished.containsKey(job.id())) {
-                dropRecovery(unfinished.get(job.id()));
-            }
-            boolean reused = requested(job.analyst(), job.requestId())
-                    .filter(holder -> !holder.id().equals(job.id()))
-                    .isPresent();
-            write(reused ? job.withoutRequestId() : job, Map.of(), entry.attachments());
-        } else if (row != null) {
-            boolean isNext = isPartlyRestored(row, job)
-                    && row.extents(restore.document()).count() == restore.index();
-            // Written anew even where it is whole, so that every ledger forgets it at the same entry.
-            ended.remove(row);
-            write(row.job(), row.documents(), isNext ? entry.attachments() : Map.of());
-        }
-    }
-
-    private void giveUp(Job seen, long time) throws IOException {
-        Row row = row(seen.id()).orElse(null);
-        if (row == null || row.isWhole() || row.job().hasEnded() != seen.hasEnded()) {
-            return;
-        }
-        if (seen.hasEnded()) {
-            ended.remove(row);
-        }
-        write(
-                row.job().ended(Outcome.FAILED, time),
-                dropRecovery(row).without(Document.OUTPUTS).documents(),
-                Map.of(Document.REPORT, new byte[0]));
-    }
-
-    private static boolean isPartlyRestored(Row row, Job job) {
-        return row.job().hasEndedAs(job) && !row.isWhole();
-    }
-
-    private Stream<Row> rows() {
-        return Stream.concat(ended.stream(), unfinished.values().stream());
-    }
-
-    private Row current(AttemptId attempt) {
-        Row row = unfinished.get(attempt.job());
-        return row != null && row.job().attempt() == attempt.number() ? row : null;
-    }
-
-    private void write(Job job, Map<Document, List<Extent>> before, Map<Document, byte[]> attachments)
-            throws IOException {
-        Map<Document, List<Extent>> documents = new HashMap<>(before);
-        for (Map.Entry<Document, byte[]> attachment : attachments.entrySet()) {
-            List<Extent> extents = new ArrayList<>(documents.getOrDefault(attachment.getKey(), List.of()));
-            extents.add(
-                    attachment.getKey() == Document.RECOVERY
-                            ? packs.appendRecovery(job.id(), attachment.getValue())
-                            : packs.append(attachment.getValue()));
-            documents.put(attachment.getKey(), List.copyOf(extents));
-        }
-        store(new Row(job, Map.copyOf(documents), job.hasEnded() ? clock : 0));
-    }
-
-    private void store(Row row) {
+    /** The row is written anew even where it gains nothing, so that every ledger forgets it at the same entry. */
+    private void takeIn(Command.Import imported, LedgerEntry entry) throws IOException {
+        Optional<Stored> before = rows.find(imported.row().job().id());
+        JobRow row = before.map(own -> own.row().completedBy(imported.row())).orElse(imported.row());
         Job job = row.job();
-        if (job.requestId() != null) {
-            requests.put(new RequestKey(job.analyst(), job.requestId()), job.id());
-        }
-        if (job.hasEnded()) {
-            unfinished.remove(job.id());
-            ended.add(row);
-        } else {
-            unfinished.put(job.id(), row);
+        boolean reused = requested(job.analyst(), job.requestId())
+                .filter(holder -> !holder.id().equals(job.id()))
+                .isPresent();
+        rows.write(
+                before,
+                row.as(reused ? job.withoutRequestId() : job, clock),
+                place -> entry.imported(imported.row(), place));
+        for (JobId id : imported.displaced()) {
+            forget(id);
         }
     }
 
-    private void applyOldRetention(long wallTime) {
-        if (clock == 0) {
-            ended.forgetAsOfOld(wallTime);
+    private void put(Command.Put put) throws IOException {
+        Hashed hashed = Hashed.of(put);
+        database.run("REPLACE INTO site_values VALUES (?, ?, ?)", put.key(), hashed.json, hashed.hash);
+        values.put(put.key(), put.value());
+    }
+
+    private void age(Command.Age age) throws IOException {
+        clock += age.millis();
+        for (Stored expired : rows.endedBefore(clock - age.keptMillis(), age.mostForgotten())) {
+            rows.delete(expired);
         }
+    }
+
+    private Optional<Stored> current(AttemptId attempt) {
+        return rows.unfinished(attempt.job())
+                .filter(stored -> stored.row().job().attempt() == attempt.number());
+    }
+
+    private void change(Optional<Stored> stored, LedgerEntry entry, UnaryOperator<JobRow> how) throws IOException {
+        if (stored.isPresent()) {
+            write(stored, how.apply(stored.get().row()), entry);
+        }
+    }
+
+    private void write(Optional<Stored> before, JobRow changed, LedgerEntry entry) throws IOException {
+        JobRow row = changed;
+        for (Map.Entry<Document, Piece> added : entry.pieces().entrySet()) {
+            row = row.plus(added.getKey(), added.getValue());
+        }
+        rows.write(before, row, place -> entry.attachments().get(place.document()));
     }
 }

@@ -20,6 +20,9 @@ public final class LeaderTerm {
 
     private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
+    /** Entries wait meanwhile, so more than this are forgotten in several steps. */
+    private static final int MOST_FORGOTTEN_AT_ONCE = 200;
+
     private final Replica replica;
     private final long term;
     private final boolean alone;
@@ -29,6 +32,7 @@ public final class LeaderTerm {
     private CompletableFuture<Void> confirming = CompletableFuture.completedFuture(null);
     private boolean nextConfirmationWaits;
     private long lastTick = System.nanoTime();
+    private CompletableFuture<Void> ageing = CompletableFuture.completedFuture(null);
 
     LeaderTerm(Replica replica, long term, boolean alone) {
         this.replica = replica;
@@ -65,7 +69,11 @@ public final class LeaderTerm {
         }
         room.acquireUninterruptibly(entry.attachedBytes());
         try {
-            await(submit(entry));
+            if (entry.oversized().isEmpty()) {
+                await(submit(entry));
+            } else {
+                commitWithFiles(entry);
+            }
         } finally {
             room.release(entry.attachedBytes());
         }
@@ -86,16 +94,18 @@ public final class LeaderTerm {
         }
     }
 
-    /** Before any job can end in this term, so that none ends under the rule of an older release. */
-    void startClock() {
-        var _ = submit(new Command.Age(1));
+    /** Has the coordinators compare their jobs now, and not only at the first tick. */
+    void startComparison() {
+        age(0, 0);
     }
 
     /** One tick at most, however far the monotonic clock has moved: keeping a job too long does no harm. */
     void keepTime(long nanos) {
         if (nanos - lastTick >= Retention.TICK.toNanos()) {
             lastTick = nanos;
-            var _ = submit(new Command.Age(Retention.TICK.toMillis()));
+            age(Retention.TICK.toMillis(), MOST_FORGOTTEN_AT_ONCE);
+        } else if (ageing.isDone() && replica.machine().hasExpiredJobs()) {
+            age(0, MOST_FORGOTTEN_AT_ONCE);
         }
     }
 
@@ -107,6 +117,30 @@ public final class LeaderTerm {
     public void end() {
         over = true;
         inFlight.forEach(write -> write.completeExceptionally(new NotLeading()));
+    }
+
+    private void age(long millis, int mostForgotten) {
+        ageing = submit(new Command.Age(millis, replica.retention().age().toMillis(), mostForgotten));
+    }
+
+    /** The files are written on another thread, since an interrupt would fail a sync. */
+    private void commitWithFiles(LedgerEntry entry) {
+        if (over) {
+            throw new NotLeading();
+        }
+        LedgerEntry detached;
+        try {
+            detached = CompletableFuture.supplyAsync(() -> replica.machine().detach(entry), Thread::startVirtualThread)
+                    .join();
+        } catch (CompletionException _) {
+            end();
+            throw new NotLeading();
+        }
+        try {
+            await(submit(detached));
+        } finally {
+            detached.files().values().forEach(piece -> replica.machine().files().unpin(piece.hash()));
+        }
     }
 
     /** A confirmation that is under way began too early, so all who come meanwhile share the one after it. */

@@ -3,8 +3,10 @@ package org.larkspur.coordinator.ledger;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Ledger implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
     private static final Duration WATCH_PERIOD = Duration.ofMillis(50);
+    private static final int LISTED_AT_A_TIME = 500;
 
     private final Replica replica;
     private final LedgerConfig config;
@@ -71,13 +74,18 @@ public final class Ledger implements Closeable {
         return replica.siteLists();
     }
 
+    public JobImports imports() {
+        return replica.imports();
+    }
+
+    /** @throws UncheckedIOException like all reads of rows, if the database cannot give a sound answer */
     public Optional<Job> job(JobId id) {
-        return table().row(id).map(JobTable.Row::job);
+        return ask(table -> table.row(id)).map(JobRow::job);
     }
 
     /** The job that the analyst submitted under that request id, which may be null. */
     public Optional<Job> requested(AnalystId analyst, String requestId) {
-        return table().requested(analyst, requestId);
+        return ask(table -> table.requested(analyst, requestId));
     }
 
     /** In the order that they were accepted. */
@@ -85,18 +93,29 @@ public final class Ledger implements Closeable {
         return table().unfinished();
     }
 
-    public List<Job> jobsOf(AnalystId analyst) {
-        return table().jobsOf(analyst);
+    /** The newest first. They are read a few at a time, so that entries are applied meanwhile. */
+    public List<Job> jobsOf(AnalystId analyst, JobCursor before, int limit) {
+        List<Job> jobs = new ArrayList<>();
+        while (jobs.size() < limit) {
+            JobCursor cursor = jobs.isEmpty() ? before : JobCursor.at(jobs.getLast());
+            int wanted = Math.min(LISTED_AT_A_TIME, limit - jobs.size());
+            List<Job> more = ask(table -> table.newestOf(analyst, cursor, wanted));
+            jobs.addAll(more);
+            if (more.size() < wanted) {
+                break;
+            }
+        }
+        return jobs;
     }
 
     /** Whether the analyst's share of the {@link Retention} has no room for another job. */
     public boolean isFullFor(AnalystId analyst) {
-        return table().isFull(analyst, 1);
+        return table().isFull(analyst, 1, config.retention());
     }
 
     /** Whether the analyst's results take more bytes than their share. */
     public boolean isOverfullFor(AnalystId analyst) {
-        return table().isFull(analyst, 0);
+        return table().isFull(analyst, 0, config.retention());
     }
 
     /** What has been {@linkplain Command.Put put} under keys that begin so. */
@@ -105,32 +124,32 @@ public final class Ledger implements Closeable {
     }
 
     public byte[] read(JobId id, Document document) throws IOException {
-        List<Extent> extents = extents(id, document);
+        List<JobRow.Place> places = places(id, document);
         return read(
-                id,
-                document,
-                extents,
+                places,
                 0,
-                extents.stream().mapToInt(Extent::length).sum());
+                places.stream().mapToInt(place -> place.piece().length()).sum());
     }
 
     /** How many entries have added to the document. */
     public int pieces(JobId id, Document document) {
-        return table().row(id).map(row -> (int) row.extents(document).count()).orElse(0);
+        return ask(table -> table.row(id))
+                .map(row -> row.pieces(document).size())
+                .orElse(0);
     }
 
     /** What one entry added to the document. */
     public byte[] readPiece(JobId id, Document document, int index) throws IOException {
-        List<Extent> extents = extents(id, document);
-        if (index >= extents.size()) {
+        List<JobRow.Place> places = places(id, document);
+        if (index >= places.size()) {
             throw new EOFException("the document has no piece " + index);
         }
-        return replica.scrubber().read(new Scrubber.Piece(id, document, index), extents.get(index));
+        return replica.scrubber().read(places.get(index));
     }
 
-    /** Reads from the disk only the extents that hold that range. */
+    /** Reads from the disk only the pieces that hold that range. */
     public byte[] read(JobId id, Document document, long from, int length) throws IOException {
-        return read(id, document, extents(id, document), from, length);
+        return read(places(id, document), from, length);
     }
 
     @Override
@@ -161,22 +180,31 @@ public final class Ledger implements Closeable {
         return replica.machine().table();
     }
 
-    private List<Extent> extents(JobId id, Document document) throws IOException {
-        return table().row(id)
-                .map(row -> row.documents().get(document))
+    private <T> T ask(LedgerMachine.Question<T> question) {
+        try {
+            return replica.machine().ask(question);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<JobRow.Place> places(JobId id, Document document) throws IOException {
+        return replica.machine()
+                .ask(table -> table.row(id))
+                .map(row -> row.places(document))
+                .filter(places -> !places.isEmpty())
                 .orElseThrow(() -> new IOException("the ledger holds no " + document + " of job " + id));
     }
 
-    private byte[] read(JobId id, Document document, List<Extent> extents, long from, int length) throws IOException {
+    private byte[] read(List<JobRow.Place> places, long from, int length) throws IOException {
         ByteBuffer out = ByteBuffer.allocate(length);
         long skip = from;
-        for (int i = 0; i < extents.size(); i++) {
-            Extent extent = extents.get(i);
-            if (skip < extent.length() && out.hasRemaining()) {
-                int taken = (int) Math.min(extent.length() - skip, out.remaining());
-                out.put(replica.scrubber().read(new Scrubber.Piece(id, document, i), extent), (int) skip, taken);
+        for (JobRow.Place place : places) {
+            int size = place.piece().length();
+            if (skip < size && out.hasRemaining()) {
+                out.put(replica.scrubber().read(place), (int) skip, (int) Math.min(size - skip, out.remaining()));
             }
-            skip = Math.max(0, skip - extent.length());
+            skip = Math.max(0, skip - size);
         }
         if (out.hasRemaining()) {
             throw new EOFException("the document ends before byte " + (from + length));
@@ -216,7 +244,7 @@ public final class Ledger implements Closeable {
         LeaderTerm held = new LeaderTerm(replica, term, config.isAlone());
         LOG.info("leading, in term {}", term);
         try {
-            held.startClock();
+            held.startComparison();
             leadership.lead(held);
             leaderTerm = held;
             // Ending the term stops the writes, and Ratis then steps down if it has no majority.

@@ -35,13 +35,13 @@ public record LedgerConfig(
     }
 
     /** All the coordinators, in the order of their names. */
-    List<String> members() {
+    public List<String> members() {
         return Stream.concat(Stream.of(name()), peers.keySet().stream())
                 .sorted()
                 .toList();
     }
 
-    boolean isAlone() {
+    public boolean isAlone() {
         return peers.isEmpty();
     }
 }

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -27,7 +30,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  * @param soundBytes where the last of those entries ends
  * @param whole whether nothing is missing, and nothing but padding follows them
  */
-record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundBytes, boolean whole) {
+public record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundBytes, boolean whole) {
     static final String OPEN_PREFIX = "log_inprogress_";
 
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
@@ -39,7 +42,7 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundB
     /** On the disk an entry is its length, its bytes and a checksum of both. */
     private record Frame(LogEntryProto entry, int end) {}
 
-    static List<LogSegment> readAll(Path folder) throws IOException {
+    public static List<LogSegment> readAll(Path folder) throws IOException {
         List<LogSegment> segments = new ArrayList<>();
         for (Path file : LedgerFolder.list(folder, "log_")) {
             Matcher name = NAME.matcher(file.getFileName().toString());
@@ -60,7 +63,7 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundB
      *
      * @throws DamagedLedger if entries are missing between the snapshot and the log's end
      */
-    static List<LogSegment> continuing(TermIndex snapshot, List<LogSegment> segments) throws DamagedLedger {
+    public static List<LogSegment> continuing(TermIndex snapshot, List<LogSegment> segments) throws DamagedLedger {
         List<LogSegment> later = segments.stream()
                 .filter(segment -> !segment.entries.isEmpty() && segment.last().getIndex() > snapshot.getIndex())
                 .toList();
@@ -79,7 +82,58 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundB
         return later;
     }
 
-    TermIndex last() {
+    /**
+     * As {@link #continuing}, and before those the segments that provably lead up to the snapshot. With them a leader that
+     * has restarted can still help a follower that is a few entries behind.
+     */
+    static List<LogSegment> around(TermIndex snapshot, List<LogSegment> segments) throws DamagedLedger {
+        List<LogSegment> kept = new ArrayList<>(continuing(snapshot, segments));
+        for (LogSegment earlier : segments.reversed()) {
+            if (!earlier.entries.isEmpty()) {
+                boolean holdsSnapshot = !kept.isEmpty() && kept.getFirst().first <= snapshot.getIndex();
+                if (holdsSnapshot
+                        ? earlier.leadsTo(kept.getFirst())
+                        : earlier.last().equals(snapshot)) {
+                    kept.addFirst(earlier);
+                }
+            }
+        }
+        return kept;
+    }
+
+    private boolean leadsTo(LogSegment next) {
+        return last().getIndex() + 1 == next.first && hasTermAfter(last(), next.entries.getFirst());
+    }
+
+    /** The first entry from which the closed segments take no more than so many bytes. */
+    static long firstWithin(Path folder, long bytes) throws IOException {
+        long left = bytes;
+        for (Map.Entry<Long, Path> segment :
+                closedByLastEntry(folder).reversed().entrySet()) {
+            left -= segment.getValue().toFile().length();
+            if (left < 0) {
+                return segment.getKey() + 1;
+            }
+        }
+        return 0;
+    }
+
+    static boolean anyEndsBefore(Path folder, long index) throws IOException {
+        return !closedByLastEntry(folder).headMap(index).isEmpty();
+    }
+
+    private static SortedMap<Long, Path> closedByLastEntry(Path folder) throws IOException {
+        SortedMap<Long, Path> closed = new TreeMap<>();
+        for (Path file : LedgerFolder.list(folder, "log_")) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches() && name.group(3) != null) {
+                closed.put(Long.parseLong(name.group(3)), file);
+            }
+        }
+        return closed;
+    }
+
+    public TermIndex last() {
         return TermIndex.valueOf(entries.getLast());
     }
 
@@ -92,7 +146,7 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundB
     }
 
     /** Every entry that passes its checksum, with its command, on either side of any damage. */
-    static List<LogEntryProto> soundEntriesIn(Path file) throws IOException {
+    public static List<LogEntryProto> soundEntriesIn(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         List<LogEntryProto> sound = new ArrayList<>();
         int at = HEADER.length;
@@ -104,11 +158,11 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundB
         return sound;
     }
 
-    static byte[] header() {
+    public static byte[] header() {
         return HEADER.clone();
     }
 
-    static byte[] frame(LogEntryProto entry) throws IOException {
+    public static byte[] frame(LogEntryProto entry) throws IOException {
         int length = entry.getSerializedSize();
         int checked = CodedOutputStream.computeUInt32SizeNoTag(length) + length;
         byte[] bytes = new byte[checked + Integer.BYTES];
@@ -143,7 +197,7 @@ record LogSegment(Path file, long first, List<LogEntryProto> entries, int soundB
     }
 
     /** Every leader begins its term with an entry that lists the members, so any other change of term joins two histories. */
-    static boolean hasTermAfter(TermIndex previous, LogEntryProto entry) {
+    public static boolean hasTermAfter(TermIndex previous, LogEntryProto entry) {
         return entry.getTerm() == previous.getTerm()
                 || (entry.getTerm() > previous.getTerm() && entry.hasConfigurationEntry());
     }

@@ -13,16 +13,17 @@ enum PeerCall {
     SNAPSHOT,
     /** For a {@link PeerReport}. */
     REPORT,
-    /** For a sound copy of a piece of a document. */
-    PIECE,
+    /** For a sound copy of a small piece of a document. */
+    FETCH_PIECE,
+    /** For a sound copy of one of the {@link ResultFiles}. */
+    FETCH_FILE,
     /** For a {@link StateDigest}. */
     DIGEST,
-    /** For those of the caller's ended jobs that the peer lacks. */
-    OFFER,
-    /** To commit a {@link Command.Restore} or a {@link Command.GiveUp}, if the peer leads. */
-    RESTORE,
-    /** For those of some jobs that the peer has never heard of. */
-    UNKNOWN,
+    /** For those of some files that the peer lacks. */
+    OFFER_FILES,
+    STORE_FILE,
+    /** For {@link JobImports}. */
+    IMPORT,
     /** For the sites that the peer lists. */
     SITES;
 

@@ -50,7 +50,7 @@ final class PeerClient implements Closeable {
         Socket plain = reused == null ? new Socket() : reused.plain();
         try {
             PeerSocket socket = reused != null ? reused : within(0, () -> dial(plain));
-            int bytes = call == PeerCall.PIECE ? LeaderTerm.MAX_ATTACHED_BYTES : request.length;
+            int bytes = call == PeerCall.FETCH_FILE ? LeaderTerm.MAX_ATTACHED_BYTES : request.length;
             byte[] reply = within(bytes, () -> {
                 socket.out().writeByte(call.ordinal());
                 PeerCall.writeFrame(socket.out(), request);

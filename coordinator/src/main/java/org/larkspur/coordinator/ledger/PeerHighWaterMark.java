@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerHighWaterMark {
     private static final Logger LOG = LoggerFactory.getLogger(PeerHighWaterMark.class);
+    static final String SUFFIX = ".witnessed";
     static final Duration BETWEEN_POLLS = Duration.ofMillis(500);
 
     private final Path file;

@@ -27,7 +27,6 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
@@ -44,8 +43,9 @@ final class PeerRpc implements RaftServerRpc {
     private final RecoveryGuard recoveryGuard;
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
-    private final ResultTransfer results;
-    private final KeptJobs kept;
+    private final Scrubber scrubber;
+    private final JobImports imports;
+    private final FollowerNeeds needs = new FollowerNeeds();
     private final SiteLists siteLists;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
@@ -59,21 +59,32 @@ final class PeerRpc implements RaftServerRpc {
             Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
             LedgerMachine machine,
-            LedgerFolder folder,
-            ResultTransfer results,
-            KeptJobs kept,
+            Scrubber scrubber,
+            JobImports imports,
             SiteLists siteLists,
             BooleanSupplier silent) {
-        this.kept = kept;
+        this.scrubber = scrubber;
         this.siteLists = siteLists;
-        this.results = results;
+        this.imports = imports;
         this.silent = silent;
         this.server = server;
         this.clients = clients;
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
-        snapshots = new SnapshotReceiver(server, machine, new Scrubber(machine, clients.values()), folder, kept);
+        snapshots = new SnapshotReceiver(server, machine);
+    }
+
+    Scrubber scrubber() {
+        return scrubber;
+    }
+
+    FollowerNeeds needs() {
+        return needs;
+    }
+
+    byte[] call(RaftPeerId peer, PeerCall call, byte[] request) throws IOException {
+        return clientOf(peer.toString()).call(call, request);
     }
 
     long votesAsked() {
@@ -134,11 +145,14 @@ final class PeerRpc implements RaftServerRpc {
                         install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray());
             case REPORT ->
                 reportFor(new String(request, StandardCharsets.UTF_8)).encode();
-            case PIECE -> Scrubber.readForPeer(machine, request);
+            case FETCH_PIECE, FETCH_FILE -> Scrubber.readForPeer(machine, call, request);
             case DIGEST -> StateComparison.answer(machine, recoveryGuard.isOver() && !silent.getAsBoolean());
-            case OFFER -> results.answerOffers(request);
-            case RESTORE -> results.answerRestore(request);
-            case UNKNOWN -> inTurn(() -> answerUnknown(request));
+            case OFFER_FILES -> FileTransfer.answerOffer(machine.files(), request);
+            case STORE_FILE -> {
+                machine.store(request);
+                yield new byte[0];
+            }
+            case IMPORT -> imports.answer(request);
             case SITES -> siteLists.answer();
         };
         if (call != PeerCall.KEEP_ALIVE) {
@@ -162,12 +176,6 @@ final class PeerRpc implements RaftServerRpc {
         }
     }
 
-    /** In its turn, so that no snapshot moves a job from the table to the kept ones between the two looks. */
-    private byte[] answerUnknown(byte[] request) throws IOException {
-        RaftLog log = server.getDivision(machine.getGroupId()).getRaftLog();
-        return results.answerUnknown(request, kept.outsideTheTable(machine, log));
-    }
-
     private PeerReport reportFor(String asker) throws IOException {
         return recoveryGuard.report(Optional.ofNullable(peerMarks.get(asker))
                 .map(PeerHighWaterMark::revision)
@@ -180,10 +188,14 @@ final class PeerRpc implements RaftServerRpc {
     }
 
     private PeerClient clientOf(RaftRpcRequestProto envelope) throws IOException {
+        return clientOf(envelope.getReplyId().toStringUtf8());
+    }
+
+    private PeerClient clientOf(String peer) throws IOException {
         if (silent.getAsBoolean()) {
             throw new IOException("this coordinator is stopping");
         }
-        return clients.get(envelope.getReplyId().toStringUtf8());
+        return clients.get(peer);
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {

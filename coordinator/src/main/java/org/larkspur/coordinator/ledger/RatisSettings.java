@@ -25,7 +25,7 @@ final class RatisSettings {
         RaftConfigKeys.Rpc.setType(properties, new PeerRpcType());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
         elections(properties, config.isAlone());
-        log(properties, config.retention());
+        log(properties);
         return properties;
     }
 
@@ -41,12 +41,10 @@ final class RatisSettings {
         RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
     }
 
-    private static void log(RaftProperties properties, Retention retention) {
-        Snapshot.setAutoTriggerEnabled(properties, true);
-        Snapshot.setAutoTriggerThreshold(properties, retention.logEntries());
+    private static void log(RaftProperties properties) {
+        // The LogCutter takes snapshots and cuts the log, off the thread that applies entries.
+        Snapshot.setAutoTriggerEnabled(properties, false);
         Snapshot.setTriggerWhenStopEnabled(properties, false);
-        // A follower that is down must not keep the log from being cut.
-        Log.setPurgeUptoSnapshotIndex(properties, true);
         Log.setPurgeGap(properties, 1);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));

@@ -21,7 +21,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -42,10 +41,7 @@ final class Replica implements Closeable {
     /** Twice the longest election timeout, after which a majority that could not hear this leader has chosen another. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
 
-    private static final Duration BETWEEN_RECLAIMS = Duration.ofSeconds(5);
     private static final Duration BETWEEN_COMPARISONS = Duration.ofSeconds(1);
-    private static final Duration BETWEEN_OFFERS = Duration.ofSeconds(2);
-    private static final long SNAPSHOT_PATIENCE_MILLIS = 60_000;
 
     /** A candidate asks for votes at least once in each election timeout. */
     private static final int CHECKS_FOR_A_CANDIDATE = 10;
@@ -54,19 +50,20 @@ final class Replica implements Closeable {
 
     private final LedgerConfig config;
     private final LedgerFolder folder;
-    private final KeptJobs kept;
     private final ProgressWatch progress = new ProgressWatch();
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerClient> clients = new HashMap<>();
     private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
     private final SiteLists siteLists = new SiteLists(clients);
+    private final JobImports imports = new JobImports(this, clients);
     private final ClientId client = ClientId.randomId();
     private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
     private Scrubber scrubber;
-    private ResultTransfer results;
+    private LogCutter cutter;
+    private FileSweeper sweeper;
     private volatile StateComparison comparison;
     private RaftServer server;
     private RaftServer.Division raft;
@@ -75,7 +72,6 @@ final class Replica implements Closeable {
     Replica(LedgerConfig config) throws IOException {
         this.config = config;
         folder = LedgerFolder.in(config.stateDir());
-        kept = new KeptJobs(config.stateDir(), config.retention());
         PrivateFolder.forOwner(config.stateDir());
         PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());
@@ -89,12 +85,14 @@ final class Replica implements Closeable {
             }
             // Only now that the mark has moved, or a crash would have the operator asked again.
             Files.deleteIfExists(config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS));
-            scrubber = new Scrubber(machine, clients.values());
-            own(new PeriodicTask("ledger-scrub", Scrubber.BETWEEN_ROUNDS, scrubber::scrub));
-            own(new PeriodicTask("ledger-reclaim", BETWEEN_RECLAIMS, this::reclaim));
-            comparison = new StateComparison(machine, clients.values(), results, folder);
+
+            own(new PeriodicTask("ledger-scrub", Scrubber.BEFORE_A_ROUND, scrubber::scrubAndRest));
+            cutter = new LogCutter(machine, raft, config, rpc().needs()::firstEntry);
+            own(new PeriodicTask("ledger-cut", LogCutter.BETWEEN_CUTS, cutter::cut));
+            sweeper = new FileSweeper(machine, raft.getRaftLog());
+            own(new PeriodicTask("ledger-sweep", FileSweeper.BETWEEN_ROUNDS, sweeper::sweep));
+            comparison = new StateComparison(machine, clients.values(), imports::arePending);
             own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
-            own(new PeriodicTask("ledger-offer", BETWEEN_OFFERS, () -> kept.offer(machine, results)));
             watchProgress();
         } catch (IOException | RuntimeException e) {
             close();
@@ -116,6 +114,22 @@ final class Replica implements Closeable {
 
     Scrubber scrubber() {
         return scrubber;
+    }
+
+    LogCutter cutter() {
+        return cutter;
+    }
+
+    FileSweeper sweeper() {
+        return sweeper;
+    }
+
+    JobImports imports() {
+        return imports;
+    }
+
+    Retention retention() {
+        return config.retention();
     }
 
     PeerHighWaterMark markOf(String peer) {
@@ -151,7 +165,7 @@ final class Replica implements Closeable {
     private boolean isSilent() {
         return closing
                 || progress.hasStalled()
-                || machine.hasLogFailed()
+                || machine.hasDiskFailed()
                 || (comparison != null && comparison.isOutvoted());
     }
 
@@ -245,17 +259,6 @@ final class Replica implements Closeable {
         return raft.getRaftLog().getLastCommittedIndex() + rpc().deliveries();
     }
 
-    private void reclaim() {
-        try {
-            if (machine.wantsSnapshot()) {
-                server.snapshotManagement(SnapshotManagementRequest.newCreate(
-                        client, server.getId(), GROUP, CallId.getAndIncrement(), SNAPSHOT_PATIENCE_MILLIS, 1));
-            }
-        } catch (IOException e) {
-            LOG.warn("no snapshot could be taken, so ended jobs' recovery logs stay for now: {}", e.toString());
-        }
-    }
-
     private static long termIn(RaftClientReply reply) {
         if (!reply.isSuccess() || reply.getMessage() == LedgerMachine.VOID) {
             throw new CompletionException("the entry did not take effect", reply.getException());
@@ -274,7 +277,9 @@ final class Replica implements Closeable {
         PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet(), protocol));
         config.peers().forEach((name, address) -> clients.put(name, own(new PeerClient(name, address, tls, protocol))));
         clients.forEach((name, client) -> peerMarks.put(
-                name, new PeerHighWaterMark(config.markDir().resolve(name + ".witnessed"), client, config.name())));
+                name,
+                new PeerHighWaterMark(
+                        config.markDir().resolve(name + PeerHighWaterMark.SUFFIX), client, config.name())));
         startRatis();
         port.serve(rpc()::respond);
         peerMarks
@@ -288,8 +293,8 @@ final class Replica implements Closeable {
         List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
-        machine = new LedgerMachine(config, recoveryGuard);
-        results = new ResultTransfer(machine, clients.values(), this::append);
+        machine = own(new LedgerMachine(folder, recoveryGuard));
+        scrubber = new Scrubber(machine, clients.values());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))
@@ -301,9 +306,8 @@ final class Replica implements Closeable {
                         peerMarks,
                         recoveryGuard,
                         machine,
-                        folder,
-                        results,
-                        kept,
+                        scrubber,
+                        imports,
                         siteLists,
                         this::isSilent)))
                 .setStateMachine(machine)
@@ -315,7 +319,7 @@ final class Replica implements Closeable {
         server.start();
     }
 
-    private PeerRpc rpc() {
+    PeerRpc rpc() {
         return (PeerRpc) server.getServerRpc();
     }
 

@@ -3,11 +3,13 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -42,10 +44,12 @@ final class Replicator extends LogAppenderBase {
 
     private static final int BATCH_BYTES = 4 << 20;
 
+    private interface Delivery<T> {
+        T send() throws IOException;
+    }
+
     private final LedgerMachine machine;
     private boolean reachable = true;
-    /** From the start of a snapshot's transfer until the follower has all that was committed meanwhile. */
-    private boolean catchingUp;
     /** An entry that the follower needs, and that this disk could not give. */
     private long unreadable = RaftLog.INVALID_LOG_INDEX;
 
@@ -83,7 +87,6 @@ final class Replicator extends LogAppenderBase {
                     LOG.warn("replication to {} has paused: {}", getFollowerId(), e.getMessage());
                 }
                 reachable = false;
-                machine.holds().lostTouch(this);
                 Thread.sleep(RETRY_PAUSE);
             }
             sending = false;
@@ -125,7 +128,7 @@ final class Replicator extends LogAppenderBase {
                         .toBuilder()
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build();
-        AppendEntriesReplyProto reply = ((PeerRpc) getServerRpc()).keepAlive(keepAlive);
+        AppendEntriesReplyProto reply = rpc().keepAlive(keepAlive);
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             deposed(reply.getTerm());
         }
@@ -135,12 +138,11 @@ final class Replicator extends LogAppenderBase {
     /** The entry before the follower's next, or nothing if the follower can only be helped by the snapshot. */
     private Optional<TermIndex> previous() {
         long index = getFollower().getNextIndex() - 1;
-        SnapshotInfo latest = machine.getLatestSnapshot();
-        TermIndex snapshot = latest == null ? TermIndex.INITIAL_VALUE : latest.getTermIndex();
+        TermIndex snapshot = machine.loaded();
         if (index == snapshot.getIndex()) {
             return Optional.of(snapshot);
         }
-        if (index < unreadable && unreadable <= snapshot.getIndex()) {
+        if (index < unreadable && unreadable <= machine.table().lastEntry().getIndex()) {
             return Optional.empty();
         }
         return index < 0
@@ -153,7 +155,10 @@ final class Replicator extends LogAppenderBase {
         long bytes = 0;
         for (long index = previous.getIndex() + 1, end = getRaftLog().getNextIndex(); index < end; index++) {
             LogEntryProto entry = entryAt(index);
-            bytes += entry.getSerializedSize();
+            bytes += entry.getSerializedSize()
+                    + LedgerEntry.filesNamedBy(entry).stream()
+                            .mapToLong(Piece::length)
+                            .sum();
             if (bytes > BATCH_BYTES && !batch.isEmpty()) {
                 break;
             }
@@ -169,15 +174,16 @@ final class Replicator extends LogAppenderBase {
         } catch (RaftLogIOException e) {
             // The table still has the entry's effect.
             unreadable = index;
-            machine.wantSnapshotOf(index);
             keepAlive();
             throw e;
         }
     }
 
-    private void append(TermIndex previous) throws IOException {
-        long committed = getRaftLog().getLastCommittedIndex();
+    private void append(TermIndex previous) throws IOException, InterruptedException {
         List<LogEntryProto> entries = entriesAfter(previous);
+        for (LogEntryProto entry : entries) {
+            sendFiles(LedgerEntry.filesNamedBy(entry), entry.getIndex(), this::call);
+        }
         // A leader that has been deposed meanwhile may have read its successor's entries.
         if (!isRunning()) {
             return;
@@ -200,11 +206,7 @@ final class Replicator extends LogAppenderBase {
                 if (request.getEntriesCount() > 0) {
                     acknowledged(request.getEntriesList().getLast().getIndex());
                 }
-                machine.holds().stored(this, follower.getNextIndex() - 1);
-                if (catchingUp && follower.getNextIndex() > committed) {
-                    catchingUp = false;
-                    machine.holds().release(this);
-                }
+                rpc().needs().note(getFollowerId(), follower.getNextIndex() - 1);
             }
             case INCONSISTENCY ->
                 follower.setNextIndex(
@@ -215,15 +217,68 @@ final class Replicator extends LogAppenderBase {
     }
 
     private void sendSnapshot() throws IOException, InterruptedException {
-        // No file is opened for a follower that is down.
+        if (machine.isDamaged()) {
+            throw new IOException("it needs a snapshot, and this database is damaged");
+        }
+        // No copy is made for a follower that is down.
         keepAlive();
-        catchingUp = true;
-        SnapshotInfo snapshot = machine.holdSnapshotFor(this);
+        long kept = machine.table().lastEntry().getIndex();
+        BooleanSupplier goOn = () -> {
+            rpc().needs().note(getFollowerId(), kept);
+            progressed();
+            return isRunning();
+        };
+        rpc().needs().note(getFollowerId(), kept);
+        try (SnapshotCopy copy = new SnapshotCopy(machine.folder(), rpc().scrubber(), goOn)) {
+            sendFiles(copy.files(), kept, (call, request) -> deliver(() -> call(call, request), goOn));
+            sendChunks(copy.info(), goOn);
+        } catch (DamagedLedger damage) {
+            machine.noteDamage(damage);
+            throw damage;
+        }
+    }
+
+    private void sendFiles(Collection<Piece> files, long index, FileTransfer.Link link)
+            throws IOException, InterruptedException {
+        if (!files.isEmpty()) {
+            FileTransfer.send(files, piece -> fileNamedAt(index, piece), link);
+        }
+    }
+
+    /** No entry is committed without its files. One that is committed already must get through, whatever has become of them. */
+    private Optional<byte[]> fileNamedAt(long index, Piece piece) throws IOException {
+        boolean applied = index <= machine.table().lastEntry().getIndex();
+        if (applied && !machine.ask(table -> table.namesFile(piece.hash()))) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(rpc().scrubber().readFile(piece));
+        } catch (IOException e) {
+            if (!applied || !machine.files().isLost(piece)) {
+                throw e;
+            }
+            LOG.error(
+                    "{} goes on without a file of which no sound copy can be reached: {}",
+                    getFollowerId(),
+                    e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private byte[] call(PeerCall call, byte[] request) throws IOException {
+        byte[] reply = rpc().call(getFollowerId(), call, request);
+        if (call == PeerCall.STORE_FILE) {
+            progressed();
+        }
+        return reply;
+    }
+
+    private void sendChunks(SnapshotInfo snapshot, BooleanSupplier goOn) throws IOException, InterruptedException {
         LOG.info("sending {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
         try {
             for (InstallSnapshotRequestProto chunk :
                     newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-                InstallSnapshotReplyProto reply = deliver(chunk);
+                InstallSnapshotReplyProto reply = deliver(() -> getServerRpc().installSnapshot(chunk), goOn);
                 if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
                     break;
                 }
@@ -234,23 +289,22 @@ final class Replicator extends LogAppenderBase {
                 }
             }
         } catch (IllegalStateException e) {
-            // A new snapshot names only files that are there.
-            machine.holds().release(this);
-            machine.wantSnapshotOf(snapshot.getIndex() + 1);
             throw new IOException("the snapshot cannot be read", e);
         }
         getFollower().setSnapshotIndex(snapshot.getIndex());
     }
 
     /** A link that breaks costs one chunk, and not all that came before it. */
-    private InstallSnapshotReplyProto deliver(InstallSnapshotRequestProto chunk)
-            throws IOException, InterruptedException {
+    private <T> T deliver(Delivery<T> delivery, BooleanSupplier goOn) throws IOException, InterruptedException {
         long began = System.nanoTime();
         while (true) {
             try {
                 getFollower().updateLastRpcSendTime(false);
-                InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
+                T reply = delivery.send();
                 getFollower().updateLastRpcResponseTime();
+                if (!goOn.getAsBoolean()) {
+                    throw new IOException("this coordinator no longer leads");
+                }
                 return reply;
             } catch (IOException e) {
                 if (!isRunning() || System.nanoTime() - began > LONGEST_STALL.toNanos()) {
@@ -270,10 +324,11 @@ final class Replicator extends LogAppenderBase {
 
     private void progressed() {
         lastProgress = System.nanoTime();
-        ((PeerRpc) getServerRpc()).delivered();
-        if (catchingUp) {
-            machine.holds().renew(this);
-        }
+        rpc().delivered();
+    }
+
+    private PeerRpc rpc() {
+        return (PeerRpc) getServerRpc();
     }
 
     private void deposed(long raftTerm) throws IOException {

@@ -9,10 +9,10 @@ import java.time.Duration;
  * @param age on the ledger's own clock, which {@link Command.Age} moves
  * @param jobs that the analysts share
  * @param bytes of the documents of ended jobs, that the analysts share
- * @param logEntries between one snapshot and the next; a snapshot lets the log before it go
+ * @param logEntries that the log keeps although the database holds them, in case a follower lacks them
  */
 public record Retention(Duration age, int jobs, long bytes, int logEntries) {
-    public static final Retention STANDARD = new Retention(Duration.ofDays(30), 100_000, 64L << 30, 4096);
+    public static final Retention STANDARD = new Retention(Duration.ofDays(30), 10_000_000, 64L << 30, 4096);
 
     /** How often a leader moves the ledger's clock, and by how much. */
     static final Duration TICK = Duration.ofMinutes(1);

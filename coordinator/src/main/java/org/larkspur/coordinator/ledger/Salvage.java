@@ -3,138 +3,153 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.protocol.disk.Durable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Makes a lone coordinator a new ledger from what is whole in a damaged one: the snapshot, the log, and the
- * {@link SpareEntries} where the log is unsound. If an entry is in neither, a job that was running there may lack a piece of
- * its outputs, so its later entries are left out, and it runs again.
- */
+/** Makes a lone coordinator a new ledger from the sound rows and entries of a damaged one. */
 final class Salvage {
-    private final JobTable table;
-    /** Starting an attempt drops the job's outputs, and so does resuming it. */
-    private final Set<AttemptId> begunSinceGap = new HashSet<>();
+    private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
-    private TermIndex last;
-    private boolean pastGap;
-    private boolean joinsHistories;
+    /** Rows are tried one by one past a page that cannot be read, until so many in a row have failed. */
+    private static final int MOST_FAILURES = 100_000;
 
-    private Salvage(JobTable table, TermIndex snapshot) {
-        this.table = table;
-        last = snapshot;
+    private interface Use {
+        void accept(long number, Hashed row) throws IOException;
+    }
+
+    private final Database damaged;
+    private long latestEnd;
+
+    private Salvage(Database damaged) {
+        this.damaged = damaged;
     }
 
     /**
-     * Writes one snapshot and no log. The damaged ledger is only read.
+     * The damaged ledger is only read.
      *
-     * @return the last entry, if none before it is missing
+     * @return whether the new one provably holds all that was promised
      */
-    static Optional<TermIndex> write(LedgerFolder damaged, LedgerFolder salvaged, Retention retention)
-            throws IOException {
-        Path folder = Durable.createFolder(salvaged.snapshot());
-        TermIndex snapshot = TermIndex.INITIAL_VALUE;
-        JobTable.Image image = JobTable.Image.EMPTY;
-        Optional<TermIndex> newest = Snapshots.newestIn(damaged.snapshot());
-        if (newest.isPresent()) {
+    static boolean write(LedgerFolder from, LedgerFolder to, Optional<Position> promised) throws IOException {
+        new ResultFiles(from.root()).shareWith(to.root());
+        List<LogSegment> segments = LogSegment.readAll(from.log());
+        TermIndex last = TermIndex.INITIAL_VALUE;
+        boolean hasAllRows = true;
+        // A log that has never been cut needs no database.
+        if (!reaches(last, continuing(last, segments), promised)) {
+            TermIndex endOfLog = segments.stream()
+                    .filter(segment -> !segment.entries().isEmpty())
+                    .map(LogSegment::last)
+                    .reduce(last, (_, later) -> later);
+            hasAllRows = copyRows(from.database(), to.database(), endOfLog);
+            last = LedgerDatabase.lastEntryIn(to.database());
+        }
+        List<LogSegment> continuing = continuing(last, segments);
+        for (LogSegment segment : continuing) {
+            Durable.copy(
+                    segment.file(),
+                    Durable.createFolder(to.log()).resolve(segment.file().getFileName()));
+        }
+        return hasAllRows && reaches(last, continuing, promised);
+    }
+
+    private static boolean reaches(TermIndex snapshot, List<LogSegment> continuing, Optional<Position> promised) {
+        return promised.filter(new StoredLedger(snapshot, continuing, continuing)::reaches)
+                .isPresent();
+    }
+
+    private static List<LogSegment> continuing(TermIndex snapshot, List<LogSegment> segments) {
+        for (int count = segments.size(); ; count--) {
             try {
-                image = Snapshots.readImage(damaged.snapshot(), newest.get());
-                snapshot = newest.get();
+                return LogSegment.continuing(snapshot, segments.subList(0, count));
             } catch (DamagedLedger _) {
-                // The log may still hold whole jobs.
+                // The gap may lie before the last of these.
             }
-        }
-        for (Path pack : Snapshots.packLengths(damaged.snapshot(), image).keySet()) {
-            if (Files.exists(pack)) {
-                share(pack, folder.resolve(pack.getFileName()));
-            }
-        }
-        try (PackFiles packs = new PackFiles(folder)) {
-            Salvage salvage = new Salvage(new JobTable(image, retention, packs), snapshot);
-            SpareEntries.Reader spares = new SpareEntries.Reader(damaged.snapshot());
-            for (LogSegment segment : LogSegment.readAll(damaged.log())) {
-                for (LogEntryProto entry : LogSegment.soundEntriesIn(segment.file())) {
-                    salvage.replayBefore(entry.getIndex(), spares);
-                    salvage.replay(entry);
-                }
-            }
-            salvage.replayBefore(Long.MAX_VALUE, spares);
-            if (salvage.last.getIndex() >= 0) {
-                Snapshots.writeImage(folder, salvage.last, withoutRecovery(salvage.table.image()));
-            }
-            Snapshots.sync(folder);
-            return salvage.pastGap || salvage.joinsHistories ? Optional.empty() : Optional.of(salvage.last);
         }
     }
 
-    /** A sealed pack does not change, so a second link will do, and needs no room. */
-    private static void share(Path pack, Path link) throws IOException {
+    /**
+     * @param endOfLog taken for the last entry that the file holds, if it no longer says
+     * @return whether nothing was lost, as when only an index was hit
+     */
+    private static boolean copyRows(Path from, Path to, TermIndex endOfLog) throws IOException {
+        try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
+            table.commit(endOfLog);
+            if (Files.notExists(from)) {
+                return false;
+            }
+            try (Database database = Database.toRead(from)) {
+                // Without this SQLite reads nothing of a file that has lost its last pages.
+                database.script("PRAGMA writable_schema = ON");
+                return new Salvage(database).copyTo(table, endOfLog);
+            } catch (DamagedLedger unreadable) {
+                return false;
+            }
+        }
+    }
+
+    private boolean copyTo(JobTable table, TermIndex endOfLog) throws IOException {
+        Optional<Head> head = head();
+        forEachSoundRow("jobs", (number, hashed) -> {
+            JobRow row = hashed.as(JobRow.class);
+            latestEnd = Math.max(latestEnd, row.endedOnClock());
+            table.set(row, place -> bytesAt(number, place));
+        });
+        Map<String, byte[]> values = new HashMap<>();
+        forEachSoundRow("site_values", (_, hashed) -> {
+            Command.Put put = hashed.as(Command.Put.class);
+            values.put(put.key(), put.value());
+        });
+        table.resumeFrom(head.map(Head::term).orElse(0L), head.map(Head::clock).orElse(latestEnd), values);
+        table.commit(head.map(Head::lastEntry).orElse(endOfLog));
+        table.flush();
+        return head.isPresent()
+                && head.get().hash() == table.hash()
+                && head.get().values() == values.size();
+    }
+
+    private Optional<Head> head() throws IOException {
         try {
-            Files.createLink(link, pack);
-        } catch (IOException | UnsupportedOperationException _) {
-            Files.copy(pack, link);
+            return Optional.of(Head.readFrom(damaged));
+        } catch (DamagedLedger _) {
+            return Optional.empty();
         }
     }
 
-    /** Any recovery log may lack a piece, so the jobs that were running begin a new attempt. */
-    private static JobTable.Image withoutRecovery(JobTable.Image image) {
-        return new JobTable.Image(
-                image.term(),
-                image.rows().stream().map(row -> row.without(Document.RECOVERY)).toList(),
-                image.values(),
-                image.clock());
-    }
-
-    private void replayBefore(long index, SpareEntries.Reader spares) throws IOException {
-        for (var spare = spares.nextBefore(index); spare.isPresent(); spare = spares.nextBefore(index)) {
-            replay(spare.get());
+    /** A piece is checked whenever it is read, so a damaged one costs only itself. */
+    private byte[] bytesAt(long number, JobRow.Place place) throws IOException {
+        try {
+            return JobRows.bytesAt(damaged, number, place);
+        } catch (DamagedLedger _) {
+            return new byte[0];
         }
     }
 
-    private void replay(LogEntryProto logged) throws IOException {
-        if (logged.getIndex() <= last.getIndex()) {
-            return;
-        }
-        if (logged.getIndex() > last.getIndex() + 1) {
-            pastGap = true;
-            begunSinceGap.clear();
-            // The entry that started the ledger's clock may be missing, and until then wall times would forget jobs.
-            table.apply(new LedgerEntry(table.term(), new Command.Age(1), Map.of()));
-        }
-        joinsHistories |= !LogSegment.hasTermAfter(last, logged);
-        last = TermIndex.valueOf(logged);
-        if (!logged.hasStateMachineLogEntry()) {
-            return;
-        }
-        LedgerEntry entry = LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData());
-        if (entry.term() > table.term()) {
-            // The entry that opened its leader term is among the missing.
-            table.apply(new LedgerEntry(0, new Command.Inaugurate(entry.term()), Map.of()));
-        }
-        if (entry.term() == table.term()) {
-            switch (entry.command()) {
-                case Command.Start start -> begunSinceGap.add(start.attempt());
-                case Command.Resume resume -> begunSinceGap.add(resume.attempt());
-                default -> {}
+    private void forEachSoundRow(String table, Use use) throws IOException {
+        String next = "SELECT json, hash, rowid FROM " + table + " WHERE rowid > ? ORDER BY rowid LIMIT 1";
+        long number = 0;
+        for (int failures = 0; failures < MOST_FAILURES; ) {
+            List<Map.Entry<Long, Hashed>> found;
+            try {
+                found = damaged.list(next, row -> Map.entry(row.getLong(3), Hashed.read(row)), number);
+            } catch (DamagedLedger damage) {
+                if (failures++ == 0) {
+                    LOG.error("the row of {} after number {} cannot be read: {}", table, number, damage.getMessage());
+                }
+                number++;
+                continue;
             }
+            if (found.isEmpty()) {
+                return;
+            }
+            use.accept(found.getFirst().getKey(), found.getFirst().getValue());
+            number = Math.max(number + 1, found.getFirst().getKey());
+            failures = 0;
         }
-        if (!pastGap || needsNothingMissing(entry.command())) {
-            table.apply(entry);
-        }
-    }
-
-    private boolean needsNothingMissing(Command command) {
-        return switch (command) {
-            case Command.Extend extend -> begunSinceGap.contains(extend.attempt());
-            case Command.Complete complete -> begunSinceGap.contains(complete.attempt());
-            case Command.Checkpoint _ -> false;
-            default -> true;
-        };
     }
 }

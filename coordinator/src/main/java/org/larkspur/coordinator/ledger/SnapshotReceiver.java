@@ -2,7 +2,6 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -27,18 +26,13 @@ final class SnapshotReceiver {
 
     private final RaftServer server;
     private final LedgerMachine machine;
-    private final Scrubber scrubber;
     private final LedgerFolder folder;
-    private final KeptJobs kept;
     private Stored last;
-    private Map<String, Map<Scrubber.Piece, Extent>> piecesByPack = Map.of();
 
-    SnapshotReceiver(RaftServer server, LedgerMachine machine, Scrubber scrubber, LedgerFolder folder, KeptJobs kept) {
-        this.kept = kept;
+    SnapshotReceiver(RaftServer server, LedgerMachine machine) {
         this.server = server;
         this.machine = machine;
-        this.scrubber = scrubber;
-        this.folder = folder;
+        folder = machine.folder();
     }
 
     InstallSnapshotReplyProto receive(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
@@ -87,7 +81,6 @@ final class SnapshotReceiver {
 
     private void discard() throws IOException {
         last = null;
-        piecesByPack = Map.of();
         FileUtils.deleteFully(folder.transfers());
     }
 
@@ -110,20 +103,16 @@ final class SnapshotReceiver {
         Path received = folder.transfers().resolve("snapshot-" + chunk.getRequestId());
         TermIndex snapshot = TermIndex.valueOf(chunk.getTermIndex());
         for (FileChunkProto part : chunk.getFileChunksList()) {
-            Path file = received.resolve(Path.of(part.getFilename()).getFileName());
-            Durable.sync(file);
-            if (part.getDone()) {
-                check(file, snapshot);
-            }
+            Durable.sync(received.resolve(Path.of(part.getFilename()).getFileName()));
         }
         if (!chunk.getDone()) {
             last = new Stored(chunk.getRequestId(), chunk.getRequestIndex(), reply);
             return reply;
         }
-        Snapshots.sync(received);
-        kept.keepAbsentFrom(Snapshots.readImage(received, snapshot), snapshot, machine, log);
-        // Ratis discards only a log that ends by the snapshot's index. The entries from there on contradict the
-        // snapshot,
+        // The leader has checked its copy, and Ratis has compared the hashes of what was sent and what came.
+        Path copy = Path.of(chunk.getFileChunks(0).getFilename()).getFileName();
+        Durable.move(received.resolve(copy), received.resolve(LedgerDatabase.FILE));
+        // Ratis discards only a log that ends by the snapshot's index. Later entries contradict the snapshot,
         // but earlier ones may have been committed on this disk's word, and must outlast an installation that fails.
         IOUtils.getFromFuture(log.truncate(snapshot.getIndex()), () -> "truncating the log");
         reply = server.installSnapshot(request.toBuilder()
@@ -133,16 +122,6 @@ final class SnapshotReceiver {
             machine.awaitSnapshot();
         }
         return reply;
-    }
-
-    /** Each file as it ends, so that no call takes long. The image comes first. */
-    private void check(Path file, TermIndex snapshot) throws IOException {
-        Path received = file.getParent();
-        if (file.equals(Snapshots.imageFile(received, snapshot))) {
-            piecesByPack = Scrubber.piecesByPack(Snapshots.readImage(received, snapshot));
-        } else {
-            scrubber.mend(piecesByPack.getOrDefault(file.getFileName().toString(), Map.of()), new PackFiles(received));
-        }
     }
 
     private static InstallSnapshotReplyProto reply(InstallSnapshotResult result, long term) {

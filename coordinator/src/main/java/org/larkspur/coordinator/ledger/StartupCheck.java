@@ -1,21 +1,17 @@
 package org.larkspur.coordinator.ledger;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.FileUtils;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
@@ -31,8 +27,11 @@ final class StartupCheck {
     private static final String SALVAGED = "salvaged";
     private static final long LEAST_ROOM_BYTES = 64 << 20;
 
+    /** A larger database is checked by the {@link Scrubber}, while it serves. */
+    private static final long MOST_BYTES_CHECKED_AT_ONCE = 64 << 20;
+
     /** Far more than a lost ledger can be ahead of its mark, which is one term for each start that crashed at once. */
-    private static final long TERMS_SKIPPED_AFTER_A_LOSS = 1_000_000;
+    static final long TERMS_SKIPPED_AFTER_A_LOSS = 1_000_000;
 
     private final LedgerConfig config;
     private final LedgerFolder folder;
@@ -55,15 +54,10 @@ final class StartupCheck {
     }
 
     void run() throws IOException {
-        // The lock that Ratis takes, so that nothing is changed under another process.
-        try (FileChannel lock =
-                FileChannel.open(Durable.createFolder(folder.group()).resolve("in_use.lock"), CREATE, WRITE)) {
-            if (lock.tryLock() == null) {
-                throw new IOException(folder.root() + " is in use by another process");
-            }
+        try (Closeable _ = folder.lock()) {
             undoHalfAnInstallation();
             StoredLedger stored = config.isAlone() ? readAlone() : readAmongPeers();
-            requireSameMembers(stored);
+            new StoredMembers(config, folder).requireSame(stored.continuing());
             trim(stored);
             restoreTerm(stored);
         }
@@ -77,23 +71,29 @@ final class StartupCheck {
         }
     }
 
+    private StoredLedger read(boolean thoroughly) throws IOException {
+        if (Files.exists(folder.verdict())) {
+            throw new DamagedLedger(Files.readString(folder.verdict()));
+        }
+        if (thoroughly && Files.exists(folder.database())) {
+            LedgerDatabase.check(folder.database(), () -> true);
+        }
+        return StoredLedger.read(folder);
+    }
+
     private StoredLedger readAmongPeers() throws IOException {
         StoredLedger stored;
         try {
-            if (Files.exists(folder.outvoted())) {
-                new KeptJobs(config.stateDir(), config.retention()).keepAll();
-                throw new DamagedLedger("its jobs differ from those on which the other coordinators agree");
-            }
-            stored = StoredLedger.read(folder, true);
+            stored = read(folder.database().toFile().length() <= MOST_BYTES_CHECKED_AT_ONCE);
         } catch (DamagedLedger damage) {
             LOG.error(
                     "the ledger is damaged: {}. It is now in {}, and this coordinator will catch up from the others",
                     damage.getMessage(),
-                    setAside());
-            return StoredLedger.read(folder, true);
+                    folder.moveAside(ASIDE));
+            return StoredLedger.read(folder);
         }
         if (mayHaveLostEntries(stored) && !stored.broken().isEmpty()) {
-            Path aside = Durable.createFolder(nextAside());
+            Path aside = Durable.createFolder(folder.freeSibling(ASIDE));
             LOG.error("the end of the log cannot be read; a copy is kept in {}", aside);
             for (LogSegment segment : stored.broken()) {
                 Durable.copy(segment.file(), aside.resolve(segment.file().getFileName()));
@@ -105,10 +105,12 @@ final class StartupCheck {
     /** There is nobody to catch up from, so only the operator can say that what is missing is gone for good. */
     private StoredLedger readAlone() throws IOException {
         finishSalvage();
-        Snapshots.mendImage(folder.snapshot());
         Path consent = config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS);
         try {
-            StoredLedger stored = StoredLedger.read(folder, false);
+            StoredLedger stored = read(Files.exists(consent));
+            if (stored.isEmpty() && !LedgerFolder.list(folder.files(), "").isEmpty()) {
+                throw new DamagedLedger("there are results, but neither a database nor a log that names them");
+            }
             if (stored.isEmpty() && stored.segments().isEmpty()) {
                 if (isBehind(stored)) {
                     if (!Files.exists(consent)) {
@@ -138,8 +140,7 @@ final class StartupCheck {
                     damage.getMessage());
             Durable.move(draft, config.stateDir().resolve(SALVAGED));
             finishSalvage();
-            Snapshots.mendImage(folder.snapshot());
-            return StoredLedger.read(folder, false);
+            return StoredLedger.read(folder);
         }
     }
 
@@ -147,10 +148,7 @@ final class StartupCheck {
     private boolean salvageInto(Path draft) throws IOException {
         FileUtils.deleteFully(draft);
         try {
-            Optional<TermIndex> whole = Salvage.write(folder, new LedgerFolder(draft), config.retention());
-            return whole.isPresent()
-                    && promised.isPresent()
-                    && whole.get().compareTo(promised.get().lastEntry()) >= 0;
+            return Salvage.write(folder, new LedgerFolder(draft), promised);
         } catch (IOException e) {
             FileUtils.deleteFully(draft); // It may be what has filled the disk.
             throw e;
@@ -165,8 +163,7 @@ final class StartupCheck {
     }
 
     private Path replaceWith(Path ledger) throws IOException {
-        Path aside = nextAside();
-        Durable.move(folder.root(), aside);
+        Path aside = folder.moveAside(ASIDE);
         Durable.move(ledger, folder.root());
         return aside;
     }
@@ -180,65 +177,16 @@ final class StartupCheck {
         return promised.isPresent() ? isBehind(stored) : !stored.broken().isEmpty();
     }
 
-    private Path setAside() throws IOException {
-        Path aside = nextAside();
-        Durable.move(folder.root(), aside);
-        return aside;
-    }
-
-    private Path nextAside() {
-        for (int number = 1; ; number++) {
-            Path aside = config.stateDir().toAbsolutePath().resolve(ASIDE + number);
-            if (!Files.exists(aside)) {
-                return aside;
-            }
-        }
-    }
-
-    /** Ratis would keep to the members that it has stored, whatever the settings say. */
-    private void requireSameMembers(StoredLedger stored) throws IOException {
-        Path file = folder.log().resolve("raft-meta.conf");
-        LogEntryProto inFile;
-        try {
-            inFile = LogEntryProto.parseFrom(Files.readAllBytes(file));
-        } catch (NoSuchFileException | InvalidProtocolBufferException _) {
-            inFile = LogEntryProto.getDefaultInstance();
-        }
-        LogEntryProto latest = stored.membership().orElse(inFile);
-        List<String> members = membersIn(latest);
-        boolean differs = !members.equals(config.members());
-        if (differs && (stored.membership().isPresent() || !couldBeDamage(members))) {
-            throw new IOException(
-                    ("the ledger in %s belongs to the coordinators %s, but the settings list %s. A ledger's"
-                                    + " coordinators cannot be changed: list those again, or begin a new ledger in an empty"
-                                    + " state_dir and mark_dir")
-                            .formatted(folder.root(), members, config.members()));
-        }
-        if (!inFile.getConfigurationEntry().equals(latest.getConfigurationEntry()) || differs) {
-            // It has no checksum, and the settings say all that it did.
-            Files.deleteIfExists(file);
-        }
-    }
-
-    /** One damaged byte may hide the whole list or one name in it, but makes no lone coordinator of several. */
-    private boolean couldBeDamage(List<String> members) {
-        long shared = members.stream().filter(config.members()::contains).count();
-        return members.isEmpty()
-                || ((members.size() == 1) == config.isAlone()
-                        && members.size() <= config.members().size()
-                        && shared >= config.members().size() - 1);
-    }
-
-    private static List<String> membersIn(LogEntryProto entry) {
-        return entry.getConfigurationEntry().getPeersList().stream()
-                .map(peer -> peer.getId().toStringUtf8())
-                .sorted()
-                .toList();
-    }
-
     /** Deletes what the snapshot has made needless, newest first, so that a crash leaves the proof of that in place. */
     private void trim(StoredLedger stored) throws IOException {
-        Snapshots.sync(Durable.createFolder(folder.snapshot()));
+        Durable.createFolder(folder.files());
+        if (Files.notExists(folder.database())) {
+            LedgerDatabase.create(folder.database());
+        }
+        Durable.sync(folder.group());
+        for (Path copy : LedgerFolder.list(folder.snapshot(), SnapshotCopy.PREFIX)) {
+            Files.deleteIfExists(copy);
+        }
         Durable.createFolder(folder.log());
         for (LogSegment segment : stored.segments().reversed()) {
             if (stored.continuing().stream().noneMatch(kept -> kept.file().equals(segment.file()))) {
@@ -275,7 +223,7 @@ final class StartupCheck {
      * old disk: the {@link RecoveryGuard} allows no second vote in a term.
      */
     private void restoreTerm(StoredLedger stored) throws IOException {
-        Path file = folder.log().resolve("raft-meta");
+        Path file = folder.termFile();
         long term = leastTerm(stored);
         Properties meta = new Properties();
         try {
@@ -286,7 +234,7 @@ final class StartupCheck {
         } catch (NoSuchFileException | IllegalArgumentException e) {
             LOG.debug("{} is written anew", file, e);
         }
-        Durable.write(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(StandardCharsets.US_ASCII));
+        folder.writeTerm(term);
     }
 
     /**

@@ -1,37 +1,27 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
-import java.util.Optional;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * What a ledger's folder holds, read before Ratis opens it.
  *
- * @param continuing those of the segments that carry on from the snapshot
+ * @param snapshot the last entry that the database holds
+ * @param continuing those of the segments that lead up to that entry, or carry on from it
  */
 record StoredLedger(TermIndex snapshot, List<LogSegment> segments, List<LogSegment> continuing) {
-    /**
-     * Changes nothing.
-     *
-     * @param needsWholePacks false where there is no better copy to be had, so that a short pack costs only its end
-     */
-    static StoredLedger read(LedgerFolder folder, boolean needsWholePacks) throws IOException {
-        Optional<TermIndex> newest = Snapshots.newestIn(folder.snapshot());
-        if (newest.isPresent()) {
-            JobTable.Image image = Snapshots.readImage(folder.snapshot(), newest.get());
-            if (needsWholePacks) {
-                Snapshots.requireWholePacks(folder.snapshot(), image);
+    /** Changes no content, but makes the database durable. */
+    static StoredLedger read(LedgerFolder folder) throws IOException {
+        TermIndex snapshot = TermIndex.INITIAL_VALUE;
+        if (Files.exists(folder.database())) {
+            try (JobTable table = new JobTable(folder.database())) {
+                snapshot = table.flush();
             }
         }
         List<LogSegment> segments = LogSegment.readAll(folder.log());
-        TermIndex snapshot = newest.orElse(TermIndex.INITIAL_VALUE);
-        StoredLedger stored = new StoredLedger(snapshot, segments, LogSegment.continuing(snapshot, segments));
-        if (stored.isEmpty() && !LedgerFolder.list(folder.snapshot(), "pack-").isEmpty()) {
-            throw new DamagedLedger("there are results, but neither a snapshot nor a log that names them");
-        }
-        return stored;
+        return new StoredLedger(snapshot, segments, LogSegment.around(snapshot, segments));
     }
 
     TermIndex lastEntry() {
@@ -56,13 +46,5 @@ record StoredLedger(TermIndex snapshot, List<LogSegment> segments, List<LogSegme
         return segments.stream()
                 .filter(segment -> !segment.whole() && segment.first() >= covered)
                 .toList();
-    }
-
-    /** The last entry that lists the members, unless a snapshot has cut them all. */
-    Optional<LogEntryProto> membership() {
-        return continuing.stream()
-                .flatMap(segment -> segment.entries().stream())
-                .filter(LogEntryProto::hasConfigurationEntry)
-                .reduce((_, later) -> later);
     }
 }

@@ -36,6 +36,7 @@ paths:
       summary: List your jobs, newest first
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+        - {name: before, in: query, description: "The `next` of an earlier reply.", schema: {type: string}}
       responses:
         "200":
           description: Your jobs.
@@ -48,6 +49,7 @@ paths:
                   jobs:
                     type: array
                     items: {$ref: "#/components/schemas/JobSummary", unevaluatedProperties: false}
+                  next: {type: string, description: Present if there are older jobs.}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 

@@ -10,10 +10,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,7 +49,9 @@ class CatchUpTest {
 
             deposed.cut(false);
             awaitServed(deposed, done);
-            assertThat(LedgerFolder.list(deposed.stateDir, "kept-jobs")).isEmpty();
+            assertThat(deposed.ledger.replica().machine().loaded().getIndex())
+                    .as("the snapshot that it was sent")
+                    .isBetween(1L, 6L * LOG_ENTRIES);
             assertThat(successor.ledger.job(unheard)).isEmpty();
             deposed.stop();
 
@@ -68,18 +71,18 @@ class CatchUpTest {
             Node victim = cluster.others(leader).getFirst();
             victim.stop();
             Folders.empty(victim.stateDir);
-            String large = fillASegment(leader);
+            String large = storeLargeResults(leader);
             cutTheLog(cluster, leader);
 
             victim.startUntilCut(leader, 6 << 20);
-            List<Path> beingSent = images(leader);
-            confirm(cluster, leader, 3 * LOG_ENTRIES);
-            assertThat(images(leader)).isEqualTo(beingSent);
-
+            long needed = leader.ledger.replica().machine().table().lastEntry().getIndex();
+            fillTheLog(cluster, leader);
+            assertThat(logOf(leader).getStartIndex()).isLessThanOrEqualTo(needed);
             victim.cut(false);
             awaitServed(victim, leader.ada().complete(2, 10));
             victim.ada().assertDrawn(large, 1, 7000);
             assertThat(Folders.named(victim.stateDir, "snapshot-")).isEmpty();
+            assertThat(Folders.named(leader.stateDir, SnapshotCopy.PREFIX)).isEmpty();
             cutTheLog(cluster, leader);
         }
     }
@@ -89,25 +92,22 @@ class CatchUpTest {
         try (Coordinators cluster = start()) {
             Node leader = cluster.leader();
             Node victim = cluster.others(leader).getFirst();
+            String small = leader.ada().complete(2, 10);
             String done = leader.ada().complete(1, 1000);
             awaitServed(victim, done);
             awaitServed(cluster.others(leader).getLast(), done);
             for (Node node : cluster.others(victim)) {
-                node.ledger.replica().machine().takeSnapshot();
-                Folders.flipByte(Folders.named(node.stateDir, "pack-").getFirst(), 400_000);
+                LedgerFiles.of(node).spoilSmallOutputs();
+                Folders.flipByte(LedgerFiles.of(node).results().getFirst(), 400_000);
             }
-            await().atMost(Coordinators.PATIENCE).until(() -> {
-                confirm(cluster, leader, LOG_ENTRIES);
-                return victim.ledger.replica().machine().getLatestSnapshot() != null;
-            });
             victim.stop();
-            String large = fillASegment(leader);
+            String large = storeLargeResults(leader);
             cutTheLog(cluster, leader);
 
             victim.start();
             awaitServed(victim, large);
-
             victim.ada().assertDrawn(done, 1, 1000);
+            victim.ada().assertDrawn(small, 2, 10);
         }
     }
 
@@ -120,32 +120,32 @@ class CatchUpTest {
             victim.stop();
             Folders.empty(victim.stateDir);
             String done = leader.ada().complete(1, 1000);
-            leader.ledger.replica().machine().takeSnapshot();
-            Folders.flipByte(Folders.named(leader.stateDir, "pack-").getFirst(), 400_000);
-            String large = fillASegment(leader);
+            String small = leader.ada().complete(2, 10);
+            LedgerFiles.of(leader).spoilSmallOutputs();
+            Folders.flipByte(LedgerFiles.of(leader).results().getFirst(), 400_000);
+            String large = storeLargeResults(leader);
             cutTheLog(cluster, leader);
 
             victim.start();
             awaitServed(victim, large);
 
             sound.stop();
+            victim.ada().assertDrawn(small, 2, 10);
             victim.ada().assertDrawn(done, 1, 1000);
         }
     }
 
     @Test
-    void aFollowerWithoutItsImageCatchesUpBeforeItCounts() throws IOException {
+    void aFollowerWithoutItsDatabaseCatchesUpBeforeItCounts() throws IOException {
         try (Coordinators cluster = start()) {
             Node leader = cluster.leader();
             Node victim = cluster.others(leader).getFirst();
-            String done = fillASegment(leader);
+            String done = storeLargeResults(leader);
             cutTheLog(cluster, leader);
             String last = leader.ada().complete(2, 10);
             awaitServed(victim, last);
             victim.stop();
-            for (Path image : images(victim)) {
-                Files.delete(image);
-            }
+            Files.delete(LedgerFolder.in(victim.stateDir).database());
 
             victim.start();
 
@@ -201,13 +201,39 @@ class CatchUpTest {
         }
     }
 
+    @Test
+    void aResultIsNotAcknowledgedWhileOnlyTheLeaderCanStoreItsFile() throws IOException {
+        try (Coordinators cluster = start()) {
+            Node leader = cluster.leader();
+            for (Node follower : cluster.others(leader)) {
+                Path files = LedgerFolder.in(follower.stateDir).files();
+                Files.delete(files);
+                Files.createFile(files);
+            }
+            String id = leader.ada().submit("{'script': 'draw', 'args': {'seed': 1, 'rows': 1000, 'cols': 100}}");
+            for (Node follower : cluster.others(leader)) {
+                follower.awaitRole(ReplicaStatus.Role.STOPPED);
+            }
+            assertThat(leader.ledger.job(new JobId(id)).orElseThrow().hasEnded())
+                    .isFalse();
+
+            leader.stop();
+            for (Node follower : cluster.others(leader)) {
+                follower.stop();
+                Files.delete(LedgerFolder.in(follower.stateDir).files());
+                follower.start();
+            }
+            cluster.leader().ada().awaitEnd(id);
+            cluster.leader().ada().assertDrawn(id, 1, 1000);
+        }
+    }
+
     private Coordinators start() throws IOException {
         return new Coordinators(
                 folder, 3, JobLimits.STANDARD, new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, LOG_ENTRIES));
     }
 
-    /** Only a whole segment can be cut from the log. */
-    private static String fillASegment(Node leader) {
+    private static String storeLargeResults(Node leader) {
         leader.ada().complete(0, 7000);
         return leader.ada().complete(1, 7000);
     }
@@ -216,23 +242,28 @@ class CatchUpTest {
         return Folders.named(node.stateDir, "current").getFirst().resolve("raft-meta.tmp");
     }
 
-    private static List<Path> images(Node node) throws IOException {
-        return Folders.named(node.stateDir, "image-");
+    private static RaftLog logOf(Node node) throws IOException {
+        LedgerMachine machine = node.ledger.replica().machine();
+        return machine.getServer().join().getDivision(machine.getGroupId()).getRaftLog();
     }
 
-    /** Writes until the leader has taken another snapshot. */
-    private static void cutTheLog(Coordinators cluster, Node leader) {
-        LedgerMachine machine = leader.ledger.replica().machine();
-        // A snapshot may spare half as many entries as lie between two.
-        long applied = machine.getLastAppliedTermIndex().getIndex() + LOG_ENTRIES / 2;
-        await().pollInterval(Duration.ofMillis(10))
-                .atMost(Coordinators.PATIENCE)
-                .until(() -> {
-                    confirm(cluster, leader, 8);
-                    return machine.getLatestSnapshot() != null
-                            && machine.getLatestSnapshot().getIndex() > applied;
-                });
-        confirm(cluster, leader, 1);
+    /** Until the leader's log has lost all that it holds now, as if the followers that are away had been so for long. */
+    static void cutTheLog(Coordinators cluster, Node leader) throws IOException {
+        long end = logOf(leader).getNextIndex();
+        for (Node follower : cluster.others(leader)) {
+            leader.ledger.replica().rpc().needs().note(RaftPeerId.valueOf(follower.name), Long.MAX_VALUE);
+        }
+        fillTheLog(cluster, leader);
+        await().until(() -> logOf(leader).getStartIndex() > end);
+    }
+
+    /** Only a whole segment can be cut from the log. */
+    private static void fillTheLog(Coordinators cluster, Node leader) {
+        for (int i = 0; i < 4; i++) {
+            write(cluster, leader, new Command.Put("filler", new byte[2 << 20])).join();
+        }
+        confirm(cluster, leader, 2 * LOG_ENTRIES);
+        leader.ledger.replica().cutter().cut();
     }
 
     private static void confirm(Coordinators cluster, Node leader, int times) {

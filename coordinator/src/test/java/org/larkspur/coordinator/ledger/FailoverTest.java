@@ -98,7 +98,7 @@ class FailoverTest {
         assertThat(next.ada().job(resumed).at("/versions/lender-01").asText()).isEqualTo("v1");
         assertThat(next.ada().awaitEnd(lost).get("attempt").asInt()).isEqualTo(2);
         assertThat(next.ada().job(lost).at("/versions/lender-01").asText()).isEqualTo("v2");
-        assertThat(Folders.named(next.stateDir, "recovery-")).isEmpty();
+        assertThat(List.of(resumed, lost)).allMatch(id -> next.ledger.pieces(new JobId(id), Document.RECOVERY) == 0);
         assertThat(next.ada()
                         .post("/v1/jobs", "{'script': 'draw', 'request_id': 'r'}")
                         .status())

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** What can befall a disk. */
-final class Folders {
+public final class Folders {
     private Folders() {}
 
-    static void empty(Path folder) throws IOException {
+    public static void empty(Path folder) throws IOException {
         for (Path path : walk(folder).reversed()) {
             if (!path.equals(folder)) {
                 Files.delete(path);
@@ -21,7 +21,7 @@ final class Folders {
         }
     }
 
-    static void copy(Path from, Path to) throws IOException {
+    public static void copy(Path from, Path to) throws IOException {
         empty(Files.createDirectories(to));
         for (Path path : walk(from)) {
             if (!path.equals(from)) {
@@ -30,17 +30,17 @@ final class Folders {
         }
     }
 
-    static List<Path> named(Path folder, String prefix) throws IOException {
+    public static List<Path> named(Path folder, String prefix) throws IOException {
         return walk(folder).stream()
                 .filter(path -> path.getFileName().toString().startsWith(prefix))
                 .toList();
     }
 
-    static long size(Path folder) throws IOException {
+    public static long size(Path folder) throws IOException {
         return walk(folder).stream().mapToLong(path -> path.toFile().length()).sum();
     }
 
-    static void flipByte(Path file, long position) throws IOException {
+    public static void flipByte(Path file, long position) throws IOException {
         try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
             open.seek(position);
             int old = open.read();

@@ -1,14 +1,17 @@
 package org.larkspur.coordinator.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,18 +30,16 @@ class JobTableTest {
     @TempDir
     Path folder;
 
-    private PackFiles packs;
     private JobTable table;
 
     @BeforeEach
-    void open() {
-        packs = new PackFiles(folder);
-        table = new JobTable(JobTable.Image.EMPTY, new Retention(Duration.ofSeconds(100), 3, 20, 1), packs);
+    void open() throws IOException {
+        table = new JobTable(LedgerDatabase.create(folder.resolve("db")));
     }
 
     @AfterEach
     void close() throws IOException {
-        packs.close();
+        table.close();
     }
 
     @Test
@@ -46,7 +47,7 @@ class JobTableTest {
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));
         apply(new Command.Complete(attempt(1), 3), "result");
-        JobTable.Row ended = table.row(JOB).orElseThrow();
+        JobRow ended = table.row(JOB).orElseThrow();
 
         apply(new Command.Fail(JOB, 4), "late");
         apply(new Command.Start(attempt(2), 5));
@@ -82,7 +83,8 @@ class JobTableTest {
         table.apply(stored);
 
         assertThat(table.row(JOB).orElseThrow().bytes()).isZero();
-        assertThat(folder).isEmptyDirectory();
+        assertThatIOException()
+                .isThrownBy(() -> table.read(new JobRow.Place(JOB, Document.RECOVERY, 0, Piece.of(new byte[3]))));
     }
 
     @Test
@@ -96,8 +98,8 @@ class JobTableTest {
         apply(new Command.Complete(attempt(2), 5), "result");
 
         ByteArrayOutputStream outputs = new ByteArrayOutputStream();
-        for (Extent extent : table.row(JOB).orElseThrow().documents().get(Document.OUTPUTS)) {
-            outputs.write(packs.read(extent));
+        for (JobRow.Place place : table.row(JOB).orElseThrow().places(Document.OUTPUTS)) {
+            outputs.write(table.read(place));
         }
         assertThat(outputs).hasToString("new result");
     }
@@ -114,162 +116,118 @@ class JobTableTest {
     }
 
     @Test
-    void theEntriesOfOlderReleasesForgetByCountSizeAndAgeAsTheyDid() throws IOException {
-        accept(JOB);
-        for (String name : List.of("a", "b", "c", "d")) {
-            end(name, 1000, "12345");
-        }
-        assertThat(kept()).containsExactly("b", "c", "d", "job");
-        assertThat(table.requested(ADA, "a")).isEmpty();
-
-        end("e", 2000, "123456789012345");
-        assertThat(kept()).containsExactly("d", "e", "job");
-
-        end("f", 101_001, "");
-        assertThat(kept()).containsExactly("e", "f", "job");
-    }
-
-    @Test
-    void anImageRestoresEverything() throws IOException {
+    void theFileHoldsAllThatWasCommittedAndNothingElse() throws IOException {
         apply(new Command.Inaugurate(50));
         apply(new Command.Put("site/a", new byte[] {1, 2}));
         accept(JOB);
         end("a", 5, "12345");
+        List<Job> before = all(ADA);
+        reopen();
+        end("uncommitted", 6, "x");
+        table.close();
+        table = new JobTable(folder.resolve("db"));
 
-        JobTable.Image image =
-                LedgerEntry.JSON.readValue(LedgerEntry.JSON.writeValueAsBytes(table.image()), JobTable.Image.class);
-        JobTable restored = new JobTable(image, Retention.STANDARD, packs);
-
-        assertThat(restored.term()).isEqualTo(50);
-        assertThat(restored.image().rows()).isEqualTo(table.image().rows());
-        assertThat(restored.requested(ADA, "a")).isPresent();
-        assertThat(restored.valuesWithPrefix("site/").get("site/a")).containsExactly(1, 2);
+        assertThat(table.term()).isEqualTo(50);
+        assertThat(all(ADA)).isEqualTo(before);
+        assertThat(table.requested(ADA, "a")).isPresent();
+        assertThat(table.valuesWithPrefix("site/").get("site/a")).containsExactly(1, 2);
     }
 
     @Test
-    void aRestoredJobTakesEachPieceOnceAndInOrder() throws IOException {
-        restore(Document.OUTPUTS, 0, "too early");
-        restore(Document.REQUEST, 0, "script");
-        restore(Document.OUTPUTS, 0, "ab");
-        restore(Document.OUTPUTS, 2, "too early");
-        assertThat(table.lacks(LOST)).isTrue();
-
-        restore(Document.REQUEST, 0, "script");
-        restore(Document.OUTPUTS, 0, "ab");
-        restore(Document.OUTPUTS, 1, "c");
-        restore(Document.REPORT, 0, "report");
-        restore(Document.OUTPUTS, 2, "too late");
-
-        assertThat(table.lacks(LOST)).isFalse();
-        assertThat(table.row(JOB).orElseThrow().extents(Document.OUTPUTS).map(Extent::length))
-                .containsExactly(2, 1);
-        assertThat(table.jobsOf(ADA)).containsExactly(LOST);
-        assertThat(table.requested(ADA, "job")).contains(LOST);
-    }
-
-    @Test
-    void aRestoredJobLeavesItsRequestIdToOneThatHasUsedItSince() throws IOException {
+    void anImportedJobLeavesItsRequestIdToOneThatHasUsedItSince() throws IOException {
         apply(new Command.Accept(new JobId("later"), ADA, "job", 9));
+        importLost();
 
-        restore(Document.REQUEST, 0, "script");
-        restore(Document.REPORT, 0, "report");
-
-        assertThat(table.lacks(LOST)).isFalse();
+        assertThat(table.row(JOB).orElseThrow().job().hasEndedAs(LOST)).isTrue();
         assertThat(table.requested(ADA, "job").orElseThrow().id().name()).isEqualTo("later");
     }
 
     @Test
-    void aRestoredJobEndsOneThatIsRunning() throws IOException {
+    void anImportedJobEndsOneThatIsRunning() throws IOException {
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));
         apply(new Command.Extend(attempt(1)), "begun");
-
-        restore(Document.REQUEST, 0, "script");
+        importLost();
         apply(new Command.Complete(attempt(1), 9), "late");
 
-        assertThat(table.jobsOf(ADA)).containsExactly(LOST);
-        assertThat(table.row(JOB).orElseThrow().extents(Document.OUTPUTS)).isEmpty();
+        assertThat(all(ADA)).containsExactly(LOST);
+        assertThat(table.row(JOB).orElseThrow().pieces(Document.OUTPUTS)).isEmpty();
     }
 
     @Test
-    void aJobThatHasEndedOtherwiseIsNotRestored() throws IOException {
+    void aJobThatHasEndedOtherwiseIsNotImported() throws IOException {
         end("job", 9, "result");
-        JobTable.Row ended = table.row(JOB).orElseThrow();
-
-        restore(Document.REQUEST, 0, "script");
-        restore(Document.OUTPUTS, 1, "more");
+        JobRow ended = table.row(JOB).orElseThrow();
+        importLost();
 
         assertThat(table.row(JOB)).contains(ended);
-        assertThat(table.lacks(LOST)).isFalse();
     }
 
     /** Or those that had it would forget it first, and the ledgers would differ again. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRestoredJobIsKeptAsLongWhereItWasAsWhereItWasLacking(boolean hadIt) throws IOException {
-        table = new JobTable(JobTable.Image.EMPTY, new Retention(Duration.ofSeconds(100), 100, 1000, 1), packs);
-        apply(new Command.Age(1));
+    void anImportedJobIsKeptAsLongWhereItWasAsWhereItWasLacking(boolean hadIt) throws IOException {
         if (hadIt) {
-            restore(Document.REQUEST, 0, "script");
-            restore(Document.REPORT, 0, "report");
+            importLost();
         }
         end("other", 9, "x");
-        apply(new Command.Age(60_000));
-
-        restore(Document.REQUEST, 0, "script");
-        restore(Document.REPORT, 0, "report");
-
-        assertThat(kept()).containsExactly("other", "job");
-        apply(new Command.Age(100_000));
+        apply(new Command.Age(60, 100, 9));
+        importLost();
+        apply(new Command.Age(100, 100, 9));
         assertThat(kept()).containsExactly("job");
-        assertThat(table.row(JOB).orElseThrow().extents().map(Extent::length)).containsExactly(6, 6);
-        apply(new Command.Age(1));
+
+        apply(new Command.Age(1, 100, 9));
         assertThat(kept()).isEmpty();
+        assertThat(table.hash()).isZero();
     }
 
+    /** A read may fail. It may not deny a job, or give other bytes. */
     @Test
-    void aJobThatIsGivenUpFailsWithAnEmptyReportAndNoOutputs() throws IOException {
+    void noFlippedBitInTheFileChangesAnAnswer() throws IOException {
+        List<String> names = List.of("a", "b", "c");
+        for (String name : names) {
+            end(name, 5, "result of " + name);
+        }
         accept(JOB);
-        Job queued = table.row(JOB).orElseThrow().job();
-        apply(new Command.Start(attempt(1), 2));
-        apply(new Command.Extend(attempt(1)), "begun");
-
-        giveUp(queued);
-        apply(new Command.Complete(attempt(1), 9), "late");
-
-        JobTable.Row row = table.row(JOB).orElseThrow();
-        assertThat(row.job().outcome()).isEqualTo(Job.Outcome.FAILED);
-        assertThat(row.isWhole()).isTrue();
-        assertThat(row.bytes()).isZero();
+        reopen();
+        List<Object> right = answers(table, names);
+        byte[] sound = Files.readAllBytes(folder.resolve("db"));
+        int refused = 0;
+        for (int at = 0; at < sound.length; at++) {
+            if (sound[at] != 0) {
+                byte[] hit = sound.clone();
+                hit[at] ^= (byte) (1 << at % 8);
+                try (JobTable damaged = new JobTable(Files.write(folder.resolve("hit"), hit))) {
+                    assertThat(answers(damaged, names)).as("byte %d", at).isEqualTo(right);
+                } catch (IOException _) {
+                    refused++;
+                }
+            }
+        }
+        assertThat(refused).isGreaterThan(1000);
     }
 
-    /** The job may have completed, and its transfer begun, while the entry was on its way. */
-    @Test
-    void givingUpTooLateSpoilsNoResult() throws IOException {
-        Job running = new Job(JOB, ADA, "job", 1, 1, 2, null, 0);
-        giveUp(running);
-        assertThat(kept()).isEmpty();
-
-        restore(Document.REQUEST, 0, "script");
-        giveUp(running);
-        restore(Document.REPORT, 0, "report");
-        giveUp(LOST);
-
-        assertThat(table.jobsOf(ADA)).containsExactly(LOST);
+    private static List<Object> answers(JobTable asked, List<String> names) throws IOException {
+        List<Object> answers = new ArrayList<>(asked.unfinished());
+        for (String name : names) {
+            answers.add(asked.requested(ADA, name));
+            for (JobRow.Place place :
+                    asked.row(new JobId(name)).map(JobRow::places).orElse(List.of())) {
+                answers.add(new String(asked.read(place), StandardCharsets.UTF_8));
+            }
+        }
+        return answers;
     }
 
-    private void giveUp(Job seen) throws IOException {
-        table.apply(LedgerEntry.decode(new LedgerEntry(-1, new Command.GiveUp(seen, 5), Map.of()).encode()));
+    private void importLost() throws IOException {
+        byte[] report = {1};
+        JobRow row = new JobRow(LOST, Map.of(Document.REPORT, List.of(Piece.of(report))), 0);
+        table.apply(LedgerEntry.decode(
+                LedgerEntry.importing(row, List.of(), _ -> report).encode()));
     }
 
-    private void restore(Document document, int index, String piece) throws IOException {
-        Map<Document, byte[]> attached = Map.of(document, piece.getBytes(StandardCharsets.UTF_8));
-        table.apply(
-                LedgerEntry.decode(new LedgerEntry(-1, new Command.Restore(LOST, document, index), attached).encode()));
-    }
-
-    private List<String> kept() {
-        return table.jobsOf(ADA).stream().map(job -> job.id().name()).toList();
+    private List<String> kept() throws IOException {
+        return all(ADA).stream().map(job -> job.id().name()).sorted().toList();
     }
 
     private void accept(JobId id) throws IOException {
@@ -294,5 +252,15 @@ class JobTableTest {
     private void apply(Command command, String outputs) throws IOException {
         Map<Document, byte[]> attached = Map.of(Document.OUTPUTS, outputs.getBytes(StandardCharsets.UTF_8));
         table.apply(LedgerEntry.decode(new LedgerEntry(table.term(), command, attached).encode()));
+    }
+
+    private List<Job> all(AnalystId analyst) throws IOException {
+        return table.newestOf(analyst, JobCursor.NEWEST, Integer.MAX_VALUE);
+    }
+
+    private void reopen() throws IOException {
+        table.commit(TermIndex.valueOf(1, 1));
+        table.close();
+        table = new JobTable(folder.resolve("db"));
     }
 }

@@ -12,10 +12,11 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.larkspur.coordinator.Coordinators;
 
-/** Writes a ledger's files as a crash, or an earlier release, could have left them. */
-record LedgerFiles(LedgerFolder folder) {
-    static LogEntryProto entry(long term, long index, boolean opensTerm) {
+/** Writes a ledger's files as a crash could have left them. */
+public record LedgerFiles(LedgerFolder folder) {
+    public static LogEntryProto entry(long term, long index, boolean opensTerm) {
         LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
         for (int i = 1; opensTerm && i <= 3; i++) {
             entry.getConfigurationEntryBuilder()
@@ -25,8 +26,9 @@ record LedgerFiles(LedgerFolder folder) {
     }
 
     void snapshot(long term, long index) throws IOException {
-        Snapshots.writeImage(
-                Files.createDirectories(folder.snapshot()), TermIndex.valueOf(term, index), JobTable.Image.EMPTY);
+        try (JobTable table = new JobTable(LedgerDatabase.create(folder.database()))) {
+            table.commit(TermIndex.valueOf(term, index));
+        }
     }
 
     Path segment(long term, long first, long last, boolean opensTerm) throws IOException {
@@ -35,7 +37,7 @@ record LedgerFiles(LedgerFolder folder) {
                 .toList());
     }
 
-    Path segment(List<LogEntryProto> entries) throws IOException {
+    public Path segment(List<LogEntryProto> entries) throws IOException {
         long first = entries.getFirst().getIndex();
         long last = entries.getLast().getIndex();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -51,5 +53,24 @@ record LedgerFiles(LedgerFolder folder) {
         }
         return Files.write(
                 Files.createDirectories(folder.log()).resolve("log_%d-%d".formatted(first, last)), bytes.toByteArray());
+    }
+
+    static LedgerFiles of(Coordinators.Node node) {
+        return new LedgerFiles(LedgerFolder.in(node.stateDir));
+    }
+
+    List<Path> results() throws IOException {
+        return LedgerFolder.list(folder.files(), "");
+    }
+
+    /** Changes the database behind the ledger's back. */
+    void spoil(String sql) throws IOException {
+        try (Database database = Database.toWrite(folder.database())) {
+            database.script(sql);
+        }
+    }
+
+    void spoilSmallOutputs() throws IOException {
+        spoil("UPDATE pieces SET bytes = zeroblob(length(bytes)) WHERE document = 'OUTPUTS' AND file IS NULL");
     }
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -64,9 +65,7 @@ class LoneCoordinatorTest {
             node.ledger.replica().machine().takeSnapshot();
 
             node.stop();
-            for (Path pack : Folders.named(node.stateDir, "recovery-")) {
-                Files.delete(pack);
-            }
+            LedgerFiles.of(node).spoil("DELETE FROM pieces WHERE document = 'RECOVERY'");
             node.start();
             cluster.engine.release.countDown();
 
@@ -95,7 +94,7 @@ class LoneCoordinatorTest {
                                 cluster.terms.getLast(), checkpoint, Map.of(Document.RECOVERY, replies)))
                         .join();
             }
-            assertThat(Folders.size(node.stateDir)).isGreaterThan(96 << 20);
+            assertThat(Folders.size(node.stateDir)).isGreaterThan(48 << 20);
 
             cluster.engine.release.countDown();
 
@@ -131,10 +130,11 @@ class LoneCoordinatorTest {
     }
 
     @Test
-    void theDiskHoldsOnlyWhatIsRetained() throws IOException {
+    void theDiskHoldsOnlyWhatIsRetained() throws Exception {
         // A day passes before each job.
         Retention tenJobs = new Retention(Duration.ofDays(9).plusHours(12), 1000, Long.MAX_VALUE, 12);
-        Command day = new Command.Age(Duration.ofDays(1).toMillis());
+        Command day =
+                new Command.Age(Duration.ofDays(1).toMillis(), tenJobs.age().toMillis(), 10);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, tenJobs)) {
             Node node = cluster.leader();
             List<String> ids = IntStream.range(0, 100)
@@ -148,10 +148,14 @@ class LoneCoordinatorTest {
                     .toList();
 
             restart(cluster);
+            for (int round = 0; round < 2; round++) {
+                node.ada().complete(0, 1);
+                node.ledger.replica().sweeper().sweep();
+            }
 
             assertThat(Folders.size(node.stateDir))
                     .as("after 100 MB of results")
-                    .isLessThan(45_000_000);
+                    .isLessThan(20_000_000);
             assertThat(node.ada().get("/v1/jobs/" + ids.get(89)).status()).isEqualTo(404);
             IntStream.range(90, 100).forEach(seed -> node.ada().assertDrawn(ids.get(seed), seed, 1250));
         }
@@ -164,13 +168,13 @@ class LoneCoordinatorTest {
             Node node = cluster.leader();
             node.ada().submit("{'script': 'hold'}");
             await().until(() -> cluster.engine.started.size() == 1);
-            String id = node.ada().submit("{'script': 'draw'}");
-            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
-            Path hidden = Files.move(pack, folder.resolve("hidden"));
+            String id = node.ada().submit("{'script': 'draw', 'args': {'long': '%s'}}".formatted("x".repeat(140_000)));
+            Path file = LedgerFiles.of(node).results().getFirst();
+            Path hidden = Files.move(file, folder.resolve("hidden"));
 
             cluster.engine.release.countDown();
             await().until(() -> node.ledger.job(new JobId(id)).orElseThrow().hasEnded() || isPausing(id));
-            Files.move(hidden, pack);
+            Files.move(hidden, file);
 
             assertThat(node.ada().awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
         }
@@ -188,7 +192,7 @@ class LoneCoordinatorTest {
             Node node = cluster.leader();
             String id = node.ada().complete(1, 1000);
 
-            Folders.flipByte(Folders.named(node.stateDir, "pack-").getFirst(), 400_000);
+            Folders.flipByte(LedgerFiles.of(node).results().getFirst(), 400_000);
 
             assertThat(node.ada().get("/v1/jobs/" + id + "/outputs/drawn").status())
                     .isEqualTo(503);
@@ -206,13 +210,10 @@ class LoneCoordinatorTest {
             synchronized (node.ledger.mark()) {
                 markBefore = Files.readAllBytes(mark);
             }
-            String torn = node.ada().complete(2, 1000);
-            node.stop();
+            String torn = completeOnlyInADamagedLog(node);
             Files.write(mark, markBefore);
 
-            Folders.flipByte(Folders.named(node.stateDir, "log_inprogress").getFirst(), 400_000);
             restart(cluster);
-
             node.ada().assertDrawn(whole, 1, 1);
             assertThat(node.ada().awaitEnd(torn).get("attempt").asInt()).isEqualTo(2);
             restart(cluster);
@@ -220,18 +221,25 @@ class LoneCoordinatorTest {
         }
     }
 
+    /** As after a loss of power, which costs the database its last commits. The entry that ends the job is damaged. */
+    private String completeOnlyInADamagedLog(Node node) throws IOException {
+        Path database = LedgerFolder.in(node.stateDir).database();
+        LedgerDatabase.copy(database, folder.resolve("earlier"), () -> true);
+        String id = node.ada().complete(2, 1000);
+        node.stop();
+        Files.move(folder.resolve("earlier"), database, StandardCopyOption.REPLACE_EXISTING);
+        Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
+        Folders.flipByte(log, Files.readString(log, ISO_8859_1).lastIndexOf("Complete"));
+        return id;
+    }
+
     @Test
     void anEntryThatIsDamagedInBothCopiesStopsTheStartAndThenCostsOnlyItsOwnJobARun() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String before = node.ada().complete(1, 1);
-            String hit = node.ada().complete(2, 5000);
-            String after = node.ada().complete(3, 1);
-            JsonNode asAcknowledged = node.ada().job(after);
-            node.stop();
+            String hit = completeOnlyInADamagedLog(node);
             Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
-            Folders.flipByte(log, 400_000);
-            Folders.flipByte(Folders.named(node.stateDir, "spare-entries-").getFirst(), 400_000);
             byte[] damaged = Files.readAllBytes(log);
 
             assertThatThrownBy(node::start).hasMessageContaining("accept-loss");
@@ -239,12 +247,11 @@ class LoneCoordinatorTest {
 
             Files.createFile(node.stateDir.resolve("accept-loss"));
             restart(cluster);
-            assertThat(node.ada().job(after)).isEqualTo(asAcknowledged);
+
             assertThat(node.ada().awaitEnd(hit).get("attempt").asInt()).isEqualTo(2);
             restart(cluster);
             node.ada().assertDrawn(before, 1, 1);
-            node.ada().assertDrawn(hit, 2, 5000);
-            node.ada().assertDrawn(after, 3, 1);
+            node.ada().assertDrawn(hit, 2, 1000);
             assertThat(node.stateDir.resolve("accept-loss")).doesNotExist();
             assertThat(Folders.named(node.stateDir.resolve("damaged-1"), "log_inprogress")
                             .getFirst())
@@ -299,47 +306,40 @@ class LoneCoordinatorTest {
     }
 
     @Test
-    void noResultIsLostWithEitherCopyOfTheImage() throws IOException {
-        try (Coordinators cluster = new Coordinators(folder, 1)) {
-            Node node = cluster.leader();
-            String id = node.ada().complete(1, 10);
-            node.ledger.replica().machine().takeSnapshot();
-            node.stop();
-            LedgerFolder ledger = LedgerFolder.in(node.stateDir);
-            for (Path segment : Folders.named(ledger.log(), "log_")) {
-                Files.delete(segment);
-            }
-
-            for (String hit : List.of("image-", "spare-image-", "image-")) {
-                node.stop();
-                Folders.flipByte(Folders.named(ledger.snapshot(), hit).getFirst(), 40);
-                restart(cluster);
-                node.ada().assertDrawn(id, 1, 10);
-            }
-            node.stop();
-            Files.delete(Folders.named(ledger.snapshot(), "image-").getFirst());
-            restart(cluster);
-            node.ada().assertDrawn(id, 1, 10);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSnapshotWritesAgainWhatItsPackHasLost(boolean wholePack) throws IOException {
+    void noResultIsLostWithTheDatabaseWhileTheLogIsWhole() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String id = node.ada().complete(1, 3000);
-            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
-            if (wholePack) {
-                Files.delete(pack);
-            } else {
-                Folders.flipByte(pack, 2_000_000);
-            }
-
-            node.ledger.replica().machine().takeSnapshot();
+            Path database = LedgerFolder.in(node.stateDir).database();
+            node.stop();
+            Folders.flipByte(database, 1);
             restart(cluster);
-
             node.ada().assertDrawn(id, 1, 3000);
+
+            node.stop();
+            Files.delete(database);
+            restart(cluster);
+            node.ada().assertDrawn(id, 1, 3000);
+        }
+    }
+
+    @Test
+    void aDamagedRowCostsOnlyItsJobWhichIsDeniedOnlyWithConsent() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String before = node.ada().complete(1, 1000);
+            String hit = node.ada().complete(2, 1);
+            String after = node.ada().complete(3, 1);
+            CatchUpTest.cutTheLog(cluster, node);
+            LedgerFiles.of(node).spoil("UPDATE jobs SET json = replace(json, 'ada', 'bob') WHERE id = '" + hit + "'");
+
+            for (int status : List.of(503, 404)) {
+                restart(cluster);
+                assertThat(node.ada().get("/v1/jobs/" + hit).status()).isEqualTo(status);
+                node.ada().assertDrawn(before, 1, 1000);
+                node.ada().assertDrawn(after, 3, 1);
+                Files.createFile(node.stateDir.resolve("accept-loss"));
+            }
         }
     }
 
@@ -413,15 +413,15 @@ class LoneCoordinatorTest {
     }
 
     @Test
-    void aPackThatHasLostItsEndCostsOnlyWhatWasThere() throws IOException {
+    void aFileThatHasLostItsEndCostsOnlyWhatWasThere() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String whole = node.ada().complete(1, 10);
             String hit = node.ada().complete(2, 1000);
             node.ledger.replica().machine().takeSnapshot();
             node.stop();
-            Path pack = Folders.named(node.stateDir, "pack-").getFirst();
-            Files.write(pack, Arrays.copyOf(Files.readAllBytes(pack), 400_000));
+            Path file = LedgerFiles.of(node).results().getFirst();
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 400_000));
 
             restart(cluster);
 

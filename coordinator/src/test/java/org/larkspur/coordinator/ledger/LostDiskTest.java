@@ -117,15 +117,14 @@ class LostDiskTest {
             List<String> ids = new ArrayList<>(List.of(leader.ada().complete(0, 2500)));
             backUp(stale, ids.getFirst());
             IntStream.range(1, 12).forEach(seed -> ids.add(leader.ada().complete(seed, 2500)));
-            assertThat(Folders.named(leader.stateDir, "log_0-"))
-                    .as("the start of the log")
-                    .isEmpty();
+            CatchUpTest.cutTheLog(cluster, leader);
+            await().until(() -> Folders.named(leader.stateDir, "log_0-").isEmpty());
 
             suffer(stale, Loss.OLD_DISK);
             awaitServed(stale, ids.getLast());
             awaitServed(damaged, ids.getLast());
             damaged.stop();
-            Folders.flipByte(Folders.named(damaged.stateDir, "image-").getFirst(), 40);
+            Folders.flipByte(LedgerFolder.in(damaged.stateDir).database(), 100);
             damaged.start();
             awaitServed(damaged, ids.getLast());
             suffer(leader, Loss.EMPTY_DISK);
@@ -169,7 +168,7 @@ class LostDiskTest {
                 awaitServed(node, done);
             }
             for (Node node : List.of(leader, asked)) {
-                Folders.flipByte(Folders.named(node.stateDir, "pack-").getFirst(), 400_000);
+                Folders.flipByte(LedgerFiles.of(node).results().getFirst(), 400_000);
             }
 
             asked.ada().assertDrawn(done, 1, 1000);

@@ -3,11 +3,14 @@ package org.larkspur.coordinator.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,18 +31,16 @@ class RetentionTest {
     @TempDir
     Path folder;
 
-    private PackFiles packs;
     private JobTable table;
 
     @BeforeEach
-    void open() {
-        packs = new PackFiles(folder);
-        table = new JobTable(JobTable.Image.EMPTY, SMALL, packs);
+    void open() throws IOException {
+        table = new JobTable(LedgerDatabase.create(folder.resolve("db")));
     }
 
     @AfterEach
     void close() throws IOException {
-        packs.close();
+        table.close();
     }
 
     @Test
@@ -72,8 +73,8 @@ class RetentionTest {
             term.keepTime(System.nanoTime() + Duration.ofDays(3650).toNanos());
 
             await().atMost(Coordinators.PATIENCE)
-                    .until(() -> replica.machine().table().image().clock() >= Retention.TICK.toMillis());
-            assertThat(replica.machine().table().image().clock())
+                    .until(() -> replica.machine().table().clock() >= Retention.TICK.toMillis());
+            assertThat(replica.machine().table().clock())
                     .isLessThan(Duration.ofHours(1).toMillis());
         }
     }
@@ -85,7 +86,7 @@ class RetentionTest {
         end(ADA, "a", 0);
         age(10);
         end(ADA, "b", 0);
-        table = restored(LedgerEntry.JSON.writeValueAsString(table.image()));
+        reopen();
 
         age(20);
         assertThat(kept(ADA)).containsExactly("a", "b", "open");
@@ -95,16 +96,41 @@ class RetentionTest {
     }
 
     @Test
-    void aSnapshotFromBeforeTheLedgerHadAClockKeepsItsJobsForTheWholeTime() throws IOException {
-        table = restored("""
-                {"term": 7, "values": {}, "rows": [{"documents": {}, "job": {"id": {"name": "a"},
-                 "analyst": {"name": "ada"}, "requestId": "a", "acceptedAt": 1, "attempt": 1, "startedAt": 2,
-                 "outcome": "COMPLETED", "endedAt": 3}}]}""");
+    void aLeaderForgetsManyJobsInSeveralStepsByItsOwnSetting() throws IOException {
+        Retention brief = new Retention(Duration.ofSeconds(30), 10_000, Long.MAX_VALUE, 4096);
+        try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, brief)) {
+            Ledger ledger = cluster.leader().ledger;
+            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), true);
+            for (int job = 0; job < 500; job++) {
+                var _ = term.submit(new Command.Accept(new JobId("j" + job), BOB, null, 1));
+                var _ = term.submit(new Command.Fail(new JobId("j" + job), 2));
+            }
+            term.submit(new Command.Confirm()).join();
+            assertThat(ledger.jobsOf(BOB, JobCursor.NEWEST, 1000)).hasSize(500).doesNotHaveDuplicates();
 
-        age(30);
-        assertThat(kept(ADA)).containsExactly("a");
-        age(1);
-        assertThat(kept(ADA)).isEmpty();
+            term.keepTime(System.nanoTime() + Retention.TICK.toNanos());
+            await().until(() -> ledger.jobsOf(BOB, JobCursor.NEWEST, 1).isEmpty());
+        }
+    }
+
+    @Test
+    void theListOfJobsIsReadInPages() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Analyst ada = cluster.leader().ada();
+            List<String> ids = IntStream.range(0, 3)
+                    .mapToObj(seed -> ada.complete(seed, 1))
+                    .toList();
+            JsonNode first = ada.get("/v1/jobs?limit=2").json();
+            ada.complete(9, 1);
+            JsonNode last = ada.get(
+                            "/v1/jobs?limit=2&before=" + first.get("next").asText())
+                    .json();
+
+            assertThat(first.findValuesAsText("id")).containsExactly(ids.get(2), ids.get(1));
+            assertThat(last.findValuesAsText("id")).containsExactly(ids.get(0));
+            assertThat(last.has("next")).isFalse();
+            assertThat(ada.get("/v1/jobs?before=yesterday").status()).isEqualTo(400);
+        }
     }
 
     @Test
@@ -112,34 +138,34 @@ class RetentionTest {
         age(1);
         end(BOB, "bobs", 0);
         for (String name : List.of("a", "b", "c", "d")) {
-            assertThat(table.isFull(ADA, 1)).isFalse();
+            assertThat(table.isFull(ADA, 1, SMALL)).isFalse();
             end(ADA, name, 0);
         }
-        assertThat(table.isFull(ADA, 1)).isTrue();
-        assertThat(table.isFull(BOB, 1)).isFalse();
+        assertThat(table.isFull(ADA, 1, SMALL)).isTrue();
+        assertThat(table.isFull(BOB, 1, SMALL)).isFalse();
         end(ADA, "e", 0);
         assertThat(kept(ADA)).hasSize(5);
 
         age(8);
-        assertThat(table.isFull(ADA, 1)).isTrue();
+        assertThat(table.isFull(ADA, 1, SMALL)).isTrue();
         end(BOB, "later", 0);
         end(ADA, "f", 0);
         assertThat(kept(ADA)).hasSize(6);
 
         age(23);
-        assertThat(table.isFull(ADA, 1)).isFalse();
+        assertThat(table.isFull(ADA, 1, SMALL)).isFalse();
         end(ADA, "large", 2000);
         assertThat(kept(ADA)).containsExactly("f", "large");
-        assertThat(table.isFull(ADA, 0)).isTrue();
+        assertThat(table.isFull(ADA, 0, SMALL)).isTrue();
         assertThat(kept(BOB)).containsExactly("later");
-        assertThat(table.isFull(BOB, 1)).isFalse();
+        assertThat(table.isFull(BOB, 1, SMALL)).isFalse();
     }
 
     @Test
     void aFullShareDisplacesNoJobBeforeItsThirtyDays() throws IOException {
-        table = new JobTable(JobTable.Image.EMPTY, Retention.STANDARD, packs);
+
         age(1);
-        for (int job = 0; job < Retention.STANDARD.jobs() / 2; job++) {
+        for (int job = 0; job < SMALL.jobs() / 2; job++) {
             end(ADA, "job-" + job, 0);
         }
 
@@ -147,10 +173,10 @@ class RetentionTest {
         end(ADA, "late", 0);
 
         assertThat(table.row(new JobId("job-0"))).isPresent();
-        assertThat(table.isFull(ADA, 1)).isTrue();
+        assertThat(table.isFull(ADA, 1, SMALL)).isTrue();
         age(1);
         assertThat(kept(ADA)).containsExactly("late");
-        assertThat(table.isFull(ADA, 1)).isFalse();
+        assertThat(table.isFull(ADA, 1, SMALL)).isFalse();
     }
 
     @Test
@@ -188,16 +214,12 @@ class RetentionTest {
         }
     }
 
-    private JobTable restored(String image) throws IOException {
-        return new JobTable(LedgerEntry.JSON.readValue(image, JobTable.Image.class), SMALL, packs);
-    }
-
-    private List<String> kept(AnalystId analyst) {
-        return table.jobsOf(analyst).stream().map(job -> job.id().name()).toList();
+    private List<String> kept(AnalystId analyst) throws IOException {
+        return all(analyst).stream().map(job -> job.id().name()).sorted().toList();
     }
 
     private void age(int days) throws IOException {
-        apply(new Command.Age(Duration.ofDays(days).toMillis()), 0);
+        apply(new Command.Age(Duration.ofDays(days).toMillis(), SMALL.age().toMillis(), 100), 0);
     }
 
     private void end(AnalystId analyst, String name, int bytes) throws IOException {
@@ -208,5 +230,15 @@ class RetentionTest {
     private void apply(Command command, int bytes) throws IOException {
         LedgerEntry entry = new LedgerEntry(table.term(), command, Map.of(Document.REPORT, new byte[bytes]));
         table.apply(LedgerEntry.decode(entry.encode()));
+    }
+
+    private List<Job> all(AnalystId analyst) throws IOException {
+        return table.newestOf(analyst, JobCursor.NEWEST, Integer.MAX_VALUE);
+    }
+
+    private void reopen() throws IOException {
+        table.commit(TermIndex.valueOf(1, 1));
+        table.close();
+        table = new JobTable(folder.resolve("db"));
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.GZIPOutputStream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -59,6 +57,15 @@ class StartupCheckTest {
     }
 
     @Test
+    void aLogThatLeadsUpToTheSnapshotIsKeptForFollowersThatLag() throws IOException {
+        files.segment(1, 0, 2, true);
+        files.segment(2, 5, 7, true);
+        files.segment(2, 8, 10, false);
+
+        assertThat(check(2, 10)).containsExactly("log_5-7", "log_8-10");
+    }
+
+    @Test
     void aDeposedLeadersEntriesUnderTheSnapshotGoAndTheTrueOnesAfterItStay() throws IOException {
         files.segment(1, 0, 10, true);
         files.segment(2, 11, 14, false);
@@ -99,12 +106,12 @@ class StartupCheckTest {
     }
 
     @Test
-    void aMissingImageIsDamageAndItsPacksAreKept() throws IOException {
+    void aMissingDatabaseIsDamageAndItsFilesAreKept() throws IOException {
         files.segment(2, 5, 12, true);
-        Files.move(Folders.named(state, "image-").getFirst(), folder.snapshot().resolve("pack-1"));
+        Files.move(folder.database(), Files.createDirectory(folder.files()).resolve("result"));
 
         assertSetAside();
-        assertThat(Folders.named(aside().getFirst(), "pack-")).hasSize(1);
+        assertThat(Folders.named(aside().getFirst(), "result")).hasSize(1);
     }
 
     @Test
@@ -133,15 +140,14 @@ class StartupCheckTest {
         Files.createDirectories(folder.transfers().resolve("snapshot-1"));
 
         assertThat(check(2, 14)).containsExactly("log_11-14");
-        assertThat(Snapshots.newestIn(folder.snapshot())).contains(TermIndex.valueOf(2, 10));
+        assertThat(LedgerDatabase.lastEntryIn(folder.database())).isEqualTo(TermIndex.valueOf(2, 10));
         assertThat(folder.transfers()).doesNotExist();
     }
 
     @Test
-    void aSoundImageThatIsNotUnderstoodIsNoProofOfDamage() throws IOException {
-        try (OutputStream out = new GZIPOutputStream(
-                Files.newOutputStream(Folders.named(state, "image-").getFirst()))) {
-            out.write(new byte[] {'[', ']'});
+    void aDatabaseOfALaterFormatIsNoProofOfDamage() throws IOException {
+        try (Database database = Database.toWrite(folder.database())) {
+            new Head(Head.FORMAT + 1, 2, 10, 0, 0, 0, 0, 0).writeTo(database);
         }
 
         assertThatThrownBy(() -> check(2, 10)).isInstanceOf(IOException.class);
@@ -274,7 +280,7 @@ class StartupCheckTest {
 
     private void assertSetAside() throws IOException {
         assertThat(check(3, 14)).isEmpty();
-        assertThat(Snapshots.newestIn(folder.snapshot())).isEmpty();
+        assertThat(LedgerDatabase.lastEntryIn(folder.database())).isEqualTo(TermIndex.INITIAL_VALUE);
         assertThat(aside()).hasSize(1);
     }
 

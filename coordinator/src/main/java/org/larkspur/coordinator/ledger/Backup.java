@@ -1,0 +1,205 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.protocol.ProtocolVersion;
+import org.larkspur.protocol.disk.Durable;
+import org.larkspur.protocol.disk.PrivateFolder;
+
+/** Copies a ledger to a folder while its coordinator runs, and back while it does not. The folder holds a database and its files. */
+public final class Backup {
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final int MOST_LOOKS = 150;
+
+    /** @param damaged the jobs of which a piece could not be read; all else of them was copied */
+    public record Summary(long jobs, long bytes, List<JobId> damaged) {}
+
+    /** Nothing shows that this ledger holds all that analysts have been told. */
+    public static final class MayBeBehind extends IOException {
+        private static final long serialVersionUID = 1;
+
+        MayBeBehind(String reason) {
+            super(reason);
+        }
+    }
+
+    private final Path source;
+    private final ResultFiles sourceFiles;
+    private final List<JobId> damaged = new ArrayList<>();
+    private long jobs;
+    private long bytes;
+
+    private Backup(Path database, Path parentOfFiles) throws IOException {
+        if (Files.notExists(database)) {
+            throw new IOException(parentOfFiles + " holds no ledger's database");
+        }
+        source = database;
+        sourceFiles = new ResultFiles(parentOfFiles);
+    }
+
+    /**
+     * The folder appears only once the backup is whole and durable.
+     *
+     * @param mustBeCurrent whether it must be proven to hold all that was acknowledged before the call
+     */
+    public static Summary take(LedgerConfig config, Path to, boolean mustBeCurrent)
+            throws IOException, InterruptedException {
+        LedgerFolder ledger = LedgerFolder.in(config.stateDir());
+        Backup backup = new Backup(ledger.database(), ledger.root());
+        Path target = to.toAbsolutePath().normalize();
+        if (Files.exists(target)) {
+            throw new IOException(target + " exists already. Name a new folder");
+        }
+        if (mustBeCurrent) {
+            backup.awaitEntry(lastPromised(config));
+        }
+        Path draft = target.resolveSibling(target.getFileName() + ".unfinished-" + UUID.randomUUID());
+        try {
+            PrivateFolder.forOwner(draft);
+            Summary summary = backup.copyTo(draft.resolve(LedgerDatabase.FILE), draft);
+            Durable.move(draft, target);
+            return summary;
+        } finally {
+            FileUtils.deleteFully(draft);
+        }
+    }
+
+    /**
+     * Replaces the ledger, which is kept beside it, and forgets the marks. The coordinator then takes part only once it has
+     * heard from all the others and holds what they do, so restoring fewer than all of them turns nothing back.
+     */
+    public static Summary restore(LedgerConfig config, Path from) throws IOException, InterruptedException {
+        if (from.toAbsolutePath().normalize().toString().matches(".*\\.unfinished-[0-9a-f-]{36}")) {
+            throw new IOException(from + " is left from a backup that did not finish");
+        }
+        Backup backup = new Backup(from.resolve(LedgerDatabase.FILE), from);
+        LedgerFolder ledger = LedgerFolder.in(config.stateDir());
+        LedgerFolder draft = new LedgerFolder(config.stateDir().resolve("restoring"));
+        PrivateFolder.forOwner(config.stateDir());
+        boolean hadLedger = Files.exists(ledger.root());
+        try (Closeable _ = ledger.lock()) {
+            FileUtils.deleteFully(draft.root());
+            Durable.createFolder(draft.snapshot());
+            Summary summary = backup.copyTo(draft.database(), draft.root());
+            long term = Math.max(
+                    LedgerDatabase.lastEntryIn(draft.database()).getTerm(),
+                    markOf(config).map(Position::raftTerm).orElse(0L));
+            draft.writeTerm(term + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS);
+            if (hadLedger) {
+                ledger.moveAside("before-restore-");
+            } else {
+                FileUtils.deleteFully(ledger.root());
+            }
+            Durable.move(draft.root(), ledger.root());
+            for (Path mark : LedgerFolder.list(config.markDir(), "")) {
+                if (mark.endsWith(HighWaterMark.FILE) || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
+                    Files.delete(mark);
+                    Durable.sync(config.markDir());
+                }
+            }
+            return summary;
+        }
+    }
+
+    /** An acknowledged entry is under the marks of a majority, and so under one of any majority's. */
+    private static TermIndex lastPromised(LedgerConfig config) throws IOException {
+        List<Position> marks = new ArrayList<>(markOf(config).stream().toList());
+        for (Map.Entry<String, InetSocketAddress> peer : config.peers().entrySet()) {
+            try (PeerClient client = new PeerClient(
+                    peer.getKey(), peer.getValue(), config.credentials().sslContext(), new ProtocolVersion())) {
+                marks.add(PeerReport.decode(client.call(PeerCall.REPORT, new byte[0]))
+                        .position());
+            } catch (IOException _) {
+                // The others may be enough.
+            }
+        }
+        if (2 * marks.size() <= config.members().size()) {
+            throw new MayBeBehind("too few coordinators answer to tell whether this ledger is up to date");
+        }
+        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+    }
+
+    private static Optional<Position> markOf(LedgerConfig config) throws IOException {
+        if (Files.notExists(config.markDir().resolve(HighWaterMark.FILE))) {
+            return Optional.empty();
+        }
+        try (HighWaterMark mark = new HighWaterMark(config.markDir())) {
+            return mark.position();
+        }
+    }
+
+    private void awaitEntry(TermIndex promised) throws IOException, InterruptedException {
+        for (int looks = 0; LedgerDatabase.lastEntryIn(source).compareTo(promised) < 0; looks++) {
+            if (looks == MOST_LOOKS) {
+                throw new MayBeBehind(
+                        "this coordinator is stopped or behind, and has not applied entry " + promised.getIndex());
+            }
+            Thread.sleep(BETWEEN_LOOKS);
+        }
+    }
+
+    /** The rows stay exactly as one entry left them, so that a leader's log can carry on from the copy. */
+    private Summary copyTo(Path database, Path parentOfFiles) throws IOException, InterruptedException {
+        LedgerDatabase.copy(source, database, () -> true);
+        ResultFiles files = new ResultFiles(parentOfFiles);
+        try (JobTable copy = new JobTable(database)) {
+            copy.forEach((row, contents) -> {
+                if (!copyPieces(row, contents, files) && isStillHeld(row)) {
+                    damaged.add(row.job().id());
+                }
+                jobs++;
+                bytes += row.bytes();
+            });
+        }
+        try (Database finished = Database.toWrite(database)) {
+            // So that it can be read from a medium that cannot be written.
+            finished.script("PRAGMA journal_mode = DELETE");
+        }
+        Durable.sync(database.getParent());
+        return new Summary(jobs, bytes, List.copyOf(damaged));
+    }
+
+    private boolean copyPieces(JobRow row, JobTable.Contents contents, ResultFiles files) throws IOException {
+        boolean whole = true;
+        for (JobRow.Place place : row.places()) {
+            whole &= place.inFile()
+                    ? copyFile(place.piece(), files)
+                    : place.piece().matches(contents.at(place));
+        }
+        return whole;
+    }
+
+    private boolean copyFile(Piece piece, ResultFiles files) throws IOException {
+        byte[] content;
+        try {
+            content = sourceFiles.read(piece);
+        } catch (IOException goneOrDamaged) {
+            return false;
+        }
+        files.store(content);
+        return true;
+    }
+
+    /** A file is rightly gone if its job has expired since the rows were copied, or its attempt has been superseded. */
+    private boolean isStillHeld(JobRow row) throws IOException {
+        try (Database live = Database.toRead(source)) {
+            return live.list(
+                            "SELECT json, hash FROM jobs WHERE id = ?",
+                            found -> Hashed.read(found).as(JobRow.class),
+                            row.job().id().name())
+                    .contains(row);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the {@link ResultFiles} that neither a job nor an entry names. A file arrives before the entry or snapshot that
+ * names it, so one round only marks it. It goes in a later round, once something that arrived after it has been applied.
+ */
+final class FileSweeper {
+    private static final Logger LOG = LoggerFactory.getLogger(FileSweeper.class);
+    static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(10);
+
+    private final LedgerMachine machine;
+    private final RaftLog log;
+    private long endOfLogAtMarking = RaftLog.INVALID_LOG_INDEX;
+
+    FileSweeper(LedgerMachine machine, RaftLog log) {
+        this.machine = machine;
+        this.log = log;
+    }
+
+    synchronized void sweep() throws InterruptedException {
+        try {
+            long applied = machine.table().lastEntry().getIndex();
+            if (applied > endOfLogAtMarking) {
+                deleteMarked(applied);
+                mark();
+            }
+        } catch (IOException e) {
+            LOG.warn("the files of forgotten jobs stay for now: {}", e.toString());
+        }
+    }
+
+    /** The log is read before the table, so that an entry which is applied meanwhile is seen in one of them. */
+    private void deleteMarked(long applied) throws IOException {
+        List<String> marked = machine.files().unwanted();
+        Set<String> inLog = new HashSet<>();
+        for (long index = applied + 1; !marked.isEmpty() && index < log.getNextIndex(); index++) {
+            LogEntryProto logged = log.get(index);
+            if (logged == null) {
+                throw new IOException("the log has just been cut");
+            }
+            LedgerEntry.filesNamedBy(logged).forEach(piece -> inLog.add(piece.hash()));
+        }
+        for (String name : marked) {
+            machine.files().settle(name, inLog.contains(name) || machine.ask(table -> table.namesFile(name)));
+        }
+    }
+
+    private void mark() throws IOException, InterruptedException {
+        try (DirectoryStream<Path> files = machine.files().list()) {
+            for (Path file : files) {
+                String name = file.getFileName().toString();
+                if (machine.ask(table -> table.namesFile(name))) {
+                    Thread.sleep(1);
+                } else {
+                    machine.files().markUnwanted(name);
+                }
+            }
+        } finally {
+            endOfLogAtMarking = log.getNextIndex() - 1;
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+
+/** The jobs and their small pieces, in the database. Only unfinished jobs are on the heap as well. Not thread-safe. */
+final class JobRows {
+    private static final String SELECT = "SELECT json, hash, number FROM jobs ";
+
+    /** @param number counts the rows of this database, and may differ at another coordinator */
+    record Stored(long number, JobRow row, long hash) {}
+
+    private final Database database;
+    private final Shares shares;
+    private final LinkedHashMap<JobId, Stored> unfinished = new LinkedHashMap<>();
+    private long hash;
+
+    JobRows(Database database, Head head) throws IOException {
+        this.database = database;
+        shares = new Shares(database);
+        hash = head.hash();
+        for (Stored stored :
+                select("INDEXED BY by_end WHERE ended_on_clock IS NULL ORDER BY number", job -> !job.hasEnded())) {
+            unfinished.put(stored.row().job().id(), stored);
+        }
+        if (unfinished.size() != head.unfinished()) {
+            throw new DamagedLedger("the database has lost an unfinished job");
+        }
+    }
+
+    long hash() {
+        return hash;
+    }
+
+    Shares shares() {
+        return shares;
+    }
+
+    /** In the order that they were accepted. */
+    Collection<Stored> unfinished() {
+        return unfinished.values();
+    }
+
+    Optional<Stored> unfinished(JobId id) {
+        return Optional.ofNullable(unfinished.get(id));
+    }
+
+    Optional<Stored> find(JobId id) throws IOException {
+        return unfinished.containsKey(id)
+                ? unfinished(id)
+                : lookUp("by_id", "id = ?", job -> job.id().equals(id), id.name());
+    }
+
+    Optional<Stored> requested(AnalystId analyst, String requestId) throws IOException {
+        return requestId == null
+                ? Optional.empty()
+                : lookUp(
+                        "by_request",
+                        "analyst = ? AND request_id = ?",
+                        job -> job.analyst().equals(analyst) && requestId.equals(job.requestId()),
+                        analyst.name(),
+                        key(requestId));
+    }
+
+    List<Stored> newestOf(AnalystId analyst, JobCursor before, int limit) throws IOException {
+        return select(
+                "INDEXED BY by_analyst WHERE analyst = ?1 AND accepted_at <= ?2 AND (accepted_at < ?2 OR id < ?3)"
+                        + " ORDER BY accepted_at DESC, id DESC LIMIT ?4",
+                job -> job.analyst().equals(analyst),
+                analyst.name(),
+                before.acceptedAt(),
+                before.id(),
+                limit);
+    }
+
+    /** The oldest first, in an order that is the same at every coordinator. */
+    List<Stored> endedBefore(long clock, int limit) throws IOException {
+        return select(
+                "INDEXED BY by_end WHERE ended_on_clock < ? ORDER BY ended_on_clock, ended_at, id LIMIT ?",
+                Job::hasEnded,
+                clock,
+                limit);
+    }
+
+    List<Stored> after(long number, int limit) throws IOException {
+        return select("WHERE number > ? ORDER BY number LIMIT ?", _ -> true, number, limit);
+    }
+
+    boolean namesFile(String name) throws IOException {
+        for (String index : List.of("by_file", "by_file_twin")) {
+            if (!database.list("SELECT 1 FROM pieces INDEXED BY " + index + " WHERE file = ? LIMIT 1", _ -> true, name)
+                    .isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Unchecked, and no bytes if there are none. */
+    byte[] bytesAt(long number, JobRow.Place place) throws IOException {
+        return bytesAt(database, number, place);
+    }
+
+    static byte[] bytesAt(Database database, long number, JobRow.Place place) throws IOException {
+        List<byte[]> found = database.list(
+                "SELECT bytes FROM pieces WHERE job = ? AND document = ? AND position = ?",
+                row -> row.getBytes(1),
+                number,
+                place.document().name(),
+                place.index());
+        return found.isEmpty() ? new byte[0] : found.getFirst();
+    }
+
+    void writePiece(long number, JobRow.Place place, byte[] bytes) throws IOException {
+        database.run(
+                "REPLACE INTO pieces VALUES (?, ?, ?, ?, ?)",
+                number,
+                place.document().name(),
+                place.index(),
+                place.inFile() ? place.piece().hash() : null,
+                bytes);
+    }
+
+    /** @param contents is asked only for the small pieces that the job did not have before */
+    void write(Optional<Stored> before, JobRow row, JobTable.Contents contents) throws IOException {
+        Job job = row.job();
+        Hashed hashed = Hashed.of(row);
+        Long endedOnClock = job.hasEnded() ? row.endedOnClock() : null;
+        long number;
+        if (before.isEmpty()) {
+            number = database.list(
+                            "INSERT INTO jobs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING number",
+                            found -> found.getLong(1),
+                            job.id().name(),
+                            job.analyst().name(),
+                            key(job.requestId()),
+                            job.acceptedAt(),
+                            job.endedAt(),
+                            endedOnClock,
+                            hashed.json,
+                            hashed.hash)
+                    .getFirst();
+        } else {
+            number = before.get().number();
+            discount(before.get());
+            database.run(
+                    "UPDATE jobs SET ended_at = ?, ended_on_clock = ?, json = ?, hash = ? WHERE number = ?",
+                    job.endedAt(),
+                    endedOnClock,
+                    hashed.json,
+                    hashed.hash,
+                    number);
+            if (!Objects.equals(job.requestId(), before.get().row().job().requestId())) {
+                database.run("UPDATE jobs SET request_id = ? WHERE number = ?", key(job.requestId()), number);
+            }
+        }
+        for (Document document : Document.values()) {
+            List<Piece> had =
+                    before.map(stored -> stored.row().pieces(document)).orElse(List.of());
+            writeDocument(number, document, had, row.places(document), contents);
+        }
+        hash += hashed.hash;
+        if (job.hasEnded()) {
+            unfinished.remove(job.id());
+            hash += shares.count(row, 1);
+        } else {
+            unfinished.put(job.id(), new Stored(number, row, hashed.hash));
+        }
+    }
+
+    void delete(Stored stored) throws IOException {
+        database.run("DELETE FROM jobs WHERE number = ?", stored.number());
+        database.run("DELETE FROM pieces WHERE job = ?", stored.number());
+        unfinished.remove(stored.row().job().id());
+        discount(stored);
+    }
+
+    private void writeDocument(
+            long number, Document document, List<Piece> had, List<JobRow.Place> places, JobTable.Contents contents)
+            throws IOException {
+        if (had.size() > places.size()) {
+            database.run(
+                    "DELETE FROM pieces WHERE job = ? AND document = ? AND position >= ?",
+                    number,
+                    document.name(),
+                    places.size());
+        }
+        for (JobRow.Place place : places) {
+            if (place.index() >= had.size() || !had.get(place.index()).equals(place.piece())) {
+                writePiece(number, place, place.inDatabase() ? contents.at(place) : null);
+            }
+        }
+    }
+
+    private void discount(Stored stored) throws IOException {
+        hash -= stored.hash();
+        if (stored.row().job().hasEnded()) {
+            hash += shares.count(stored.row(), -1);
+        }
+    }
+
+    /** As JSON, which tells apart any two strings. UTF-8 would not, if they hold half of a surrogate pair. */
+    private static byte[] key(String requestId) throws IOException {
+        return requestId == null ? null : LedgerEntry.JSON.writeValueAsBytes(requestId);
+    }
+
+    private Optional<Stored> lookUp(String index, String condition, Predicate<Job> asked, Object... arguments)
+            throws IOException {
+        List<Stored> found = select("INDEXED BY " + index + " WHERE " + condition, asked, arguments);
+        if (found.isEmpty()
+                && !select("INDEXED BY " + index + "_twin WHERE " + condition, asked, arguments)
+                        .isEmpty()) {
+            throw new DamagedLedger("the index " + index + " has lost a job");
+        }
+        return found.stream().findFirst();
+    }
+
+    private List<Stored> select(String clauses, Predicate<Job> asked, Object... arguments) throws IOException {
+        return database.list(
+                SELECT + clauses,
+                found -> {
+                    Hashed hashed = Hashed.read(found);
+                    JobRow row = hashed.as(JobRow.class);
+                    if (!asked.test(row.job())) {
+                        throw new DamagedLedger("an index of the database leads to the wrong job");
+                    }
+                    return new Stored(found.getLong(3), row, hashed.hash);
+                },
+                arguments);
+    }
+}

@@ -1,0 +1,100 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.larkspur.protocol.disk.Durable;
+
+/** What is done to the ledger's SQLite file as a whole. All of it may be done while a coordinator writes to the file. */
+public final class LedgerDatabase {
+    public static final String FILE = "ledger.db";
+
+    /** An index that says "there is none" cannot be checked against a hash, so each of those has a twin. */
+    private static final String SCHEMA = """
+            PRAGMA auto_vacuum = INCREMENTAL;
+            BEGIN;
+            CREATE TABLE head (key TEXT PRIMARY KEY, json BLOB, hash INTEGER) WITHOUT ROWID;
+            CREATE TABLE shares (key TEXT PRIMARY KEY, json BLOB, hash INTEGER) WITHOUT ROWID;
+            CREATE TABLE site_values (key TEXT PRIMARY KEY, json BLOB, hash INTEGER);
+            CREATE TABLE jobs (number INTEGER PRIMARY KEY, id TEXT, analyst TEXT, request_id TEXT,
+                accepted_at INTEGER, ended_at INTEGER, ended_on_clock INTEGER, json BLOB, hash INTEGER);
+            CREATE INDEX by_id ON jobs (id);
+            CREATE INDEX by_id_twin ON jobs (id);
+            CREATE INDEX by_request ON jobs (analyst, request_id) WHERE request_id IS NOT NULL;
+            CREATE INDEX by_request_twin ON jobs (analyst, request_id) WHERE request_id IS NOT NULL;
+            CREATE INDEX by_analyst ON jobs (analyst, accepted_at);
+            CREATE INDEX by_end ON jobs (ended_on_clock, ended_at);
+            CREATE TABLE pieces (job INTEGER, document TEXT, position INTEGER, file TEXT, bytes BLOB,
+                PRIMARY KEY (job, document, position));
+            CREATE INDEX by_file ON pieces (file) WHERE file IS NOT NULL;
+            CREATE INDEX by_file_twin ON pieces (file) WHERE file IS NOT NULL;
+            """;
+
+    private LedgerDatabase() {}
+
+    /** An empty one, which gets its name only once it is whole. */
+    public static Path create(Path file) throws IOException {
+        Path folder = Durable.createFolder(file.getParent());
+        for (Path leftover : LedgerFolder.list(folder, file.getFileName() + "-")) {
+            Files.delete(leftover);
+        }
+        Path draft = Files.createFile(folder.resolve(file.getFileName() + "-draft"));
+        try (Database database = Database.toWrite(draft)) {
+            database.script(SCHEMA);
+            Head.EMPTY.writeTo(database);
+            database.script("COMMIT; PRAGMA journal_mode = WAL");
+        }
+        Durable.move(draft, file);
+        return file;
+    }
+
+    public static boolean holdsJobs(Path file) throws IOException {
+        try (Database database = Database.toRead(file)) {
+            return database.number("SELECT EXISTS (SELECT 1 FROM jobs)") != 0;
+        }
+    }
+
+    /** Of the last entry whose effect the file holds. */
+    static TermIndex lastEntryIn(Path file) throws IOException {
+        try (Database database = Database.toRead(file)) {
+            return Head.readFrom(database).lastEntry();
+        }
+    }
+
+    /** As it is after one entry. The copy is checked and durable. */
+    public static void copy(Path file, Path to, BooleanSupplier wanted) throws IOException {
+        try (Database database = Database.toRead(file)) {
+            database.continueWhile(wanted);
+            database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
+        }
+        check(to, wanted);
+        Durable.sync(to);
+    }
+
+    /** Reads every page, and proves that the indexes match the rows, and that the rows are all those that were written. */
+    static void check(Path file, BooleanSupplier wanted) throws IOException {
+        try (Database database = Database.toRead(file)) {
+            database.continueWhile(wanted);
+            String verdict = database.list("PRAGMA integrity_check(1)", row -> row.getString(1))
+                    .getFirst();
+            if (!verdict.equals("ok")) {
+                throw new DamagedLedger(file + ": " + verdict);
+            }
+            database.run("BEGIN");
+            LongAdder sum = new LongAdder();
+            database.list("SELECT json, hash FROM jobs UNION ALL SELECT json, hash FROM shares", row -> {
+                sum.add(Hashed.read(row).hash);
+                return null;
+            });
+            Head head = Head.readFrom(database);
+            int values = database.list("SELECT json, hash FROM site_values", row -> Hashed.read(row).hash)
+                    .size();
+            if (sum.sum() != head.hash() || values != head.values()) {
+                throw new DamagedLedger(file + " does not hold the rows that were written to it");
+            }
+        }
+    }
+}

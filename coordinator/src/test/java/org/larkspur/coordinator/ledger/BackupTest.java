@@ -1,0 +1,138 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.larkspur.coordinator.ledger.LostDiskTest.awaitServed;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.Analyst;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+
+@Execution(ExecutionMode.CONCURRENT)
+class BackupTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aBackupTakenUnderLoadHoldsAllThatWasAcknowledgedBeforeIt(int coordinators) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, coordinators)) {
+            Analyst ada = cluster.leader().ada();
+            String held = ada.submit("{'script': 'hold'}");
+            List<String> ids = new CopyOnWriteArrayList<>();
+            AtomicBoolean busy = new AtomicBoolean(true);
+            Thread load = Thread.startVirtualThread(() -> {
+                while (busy.get()) {
+                    ids.add(ada.complete(ids.size(), rowsOf(ids.size())));
+                }
+            });
+            await().until(() -> ids.size() > 3);
+            int acknowledged = ids.size();
+            Backup.Summary summary;
+            try {
+                summary = Backup.take(cluster.nodes.getLast().config, folder.resolve("backup"), true);
+            } finally {
+                busy.set(false);
+                load.join();
+            }
+            String later = ada.complete(0, 1);
+            for (Node node : cluster.nodes) {
+                node.stop();
+            }
+            Folders.empty(cluster.nodes.getFirst().stateDir);
+            for (Node node : cluster.nodes) {
+                assertThat(Backup.restore(node.config, folder.resolve("backup")))
+                        .isEqualTo(summary);
+            }
+            for (Node node : cluster.nodes) {
+                node.start();
+            }
+            cluster.engine.release.countDown();
+
+            Analyst restored = cluster.leader().ada();
+            assertThat(summary.damaged()).isEmpty();
+            IntStream.range(0, acknowledged).forEach(seed -> restored.assertDrawn(ids.get(seed), seed, rowsOf(seed)));
+            assertThat(restored.awaitEnd(held).get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(restored.get("/v1/jobs/" + later).status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void restoringOneOfThreeTurnsNothingBack() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node node = cluster.leader();
+            Backup.take(node.config, folder.resolve("backup"), true);
+            String later = node.ada().complete(1, 1000);
+            assertThatIOException()
+                    .isThrownBy(() -> Backup.restore(node.config, folder.resolve("backup")))
+                    .withMessageContaining("in use");
+            node.stop();
+            Backup.restore(node.config, folder.resolve("backup"));
+            node.start();
+
+            awaitServed(node, later);
+            node.ada().assertDrawn(later, 1, 1000);
+        }
+    }
+
+    @Test
+    void aLedgerThatMayBeBehindIsCopiedOnlyOnRequest() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node node = cluster.leader();
+            node.ada().complete(1, 1);
+            for (Node any : cluster.nodes) {
+                any.stop();
+            }
+
+            assertThatThrownBy(() -> Backup.take(node.config, folder.resolve("backup"), true))
+                    .isInstanceOf(Backup.MayBeBehind.class);
+            assertThat(Backup.take(node.config, folder.resolve("backup"), false).jobs())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void damageIsNamedAndADamagedDatabaseReplacesNothing() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String hit = node.ada().complete(1, 1000);
+            String sound = node.ada().complete(2, 1);
+            Folders.flipByte(LedgerFiles.of(node).results().getFirst(), 9);
+            Path backup = folder.resolve("backup");
+            assertThat(Backup.take(node.config, backup, true).damaged()).containsExactly(new JobId(hit));
+            assertThatIOException()
+                    .isThrownBy(() -> Backup.take(node.config, backup, true))
+                    .withMessageContaining("exists already");
+
+            node.stop();
+            Path database = backup.resolve(LedgerDatabase.FILE);
+            Folders.flipByte(
+                    database,
+                    Files.readString(database, StandardCharsets.ISO_8859_1).indexOf("acceptedAt"));
+            assertThatThrownBy(() -> Backup.restore(node.config, backup)).isInstanceOf(DamagedLedger.class);
+            node.start();
+            cluster.leader().ada().assertDrawn(sound, 2, 1);
+        }
+    }
+
+    /** Every other result is large enough for files. */
+    private static int rowsOf(int seed) {
+        return seed % 2 == 0 ? 10 : 2000;
+    }
+}
