@@ -129,12 +129,17 @@ public final class JobTable implements Closeable {
             beside.run("PRAGMA wal_checkpoint(PASSIVE)");
         }
         synchronized (this) {
-            if (2 * database.number("PRAGMA freelist_count") > database.number("PRAGMA page_count")) {
+            if (isMostlyFree()) {
                 database.script("PRAGMA incremental_vacuum(" + PAGES_FREED_AT_A_TIME + ")");
             }
             database.checkpoint();
             return lastEntry;
         }
+    }
+
+    /** Free pages are used again, so the file shrinks only if they are most of it. Each flush gives some back. */
+    synchronized boolean isMostlyFree() throws IOException {
+        return 2 * database.number("PRAGMA freelist_count") > database.number("PRAGMA page_count");
     }
 
     /** Sets a row by no entry, so only for a table that is not in service. */

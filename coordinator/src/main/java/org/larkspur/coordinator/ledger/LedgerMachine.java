@@ -226,7 +226,7 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public long takeSnapshot() throws IOException {
         synchronized (flushing) {
-            if (!receivingSnapshot && !diskFailed && !table.lastEntry().equals(durable)) {
+            if (!receivingSnapshot && !diskFailed && (!table.lastEntry().equals(durable) || table.isMostlyFree())) {
                 try {
                     durable = ask(JobTable::flush);
                 } catch (IOException e) {

@@ -138,15 +138,14 @@ final class Replicator extends LogAppenderBase {
     /** The entry before the follower's next, or nothing if the follower can only be helped by the snapshot. */
     private Optional<TermIndex> previous() {
         long index = getFollower().getNextIndex() - 1;
-        TermIndex snapshot = machine.loaded();
-        if (index == snapshot.getIndex()) {
-            return Optional.of(snapshot);
-        }
         if (index < unreadable && unreadable <= machine.table().lastEntry().getIndex()) {
             return Optional.empty();
         }
-        return index < 0
-                ? Optional.ofNullable(getRaftLog().getTermIndex(0)).map(_ -> TermIndex.INITIAL_VALUE)
+        boolean logCarriesOn = getRaftLog().getTermIndex(index + 1) != null
+                || index + 1 == getRaftLog().getNextIndex();
+        TermIndex beforeLog = index < 0 ? TermIndex.INITIAL_VALUE : machine.loaded();
+        return logCarriesOn && index == beforeLog.getIndex()
+                ? Optional.of(beforeLog)
                 : Optional.ofNullable(getRaftLog().getTermIndex(index));
     }
 

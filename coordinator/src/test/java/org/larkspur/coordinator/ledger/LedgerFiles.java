@@ -73,4 +73,10 @@ public record LedgerFiles(LedgerFolder folder) {
     void spoilSmallOutputs() throws IOException {
         spoil("UPDATE pieces SET bytes = zeroblob(length(bytes)) WHERE document = 'OUTPUTS' AND file IS NULL");
     }
+
+    public static void mark(Path markDir, long term, long index) throws IOException {
+        try (HighWaterMark mark = new HighWaterMark(markDir)) {
+            mark.moveTo(new Position(term, TermIndex.valueOf(term, index)));
+        }
+    }
 }

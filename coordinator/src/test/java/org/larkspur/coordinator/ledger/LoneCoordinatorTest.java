@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,7 +169,10 @@ class LoneCoordinatorTest {
             Node node = cluster.leader();
             node.ada().submit("{'script': 'hold'}");
             await().until(() -> cluster.engine.started.size() == 1);
-            String id = node.ada().submit("{'script': 'draw', 'args': {'long': '%s'}}".formatted("x".repeat(140_000)));
+            String enoughForAFile = IntStream.range(0, 20)
+                    .mapToObj(n -> "'a%d': '%s'".formatted(n, "x".repeat(8000)))
+                    .collect(Collectors.joining(","));
+            String id = node.ada().submit("{'script': 'draw', 'args': {%s}}".formatted(enoughForAFile));
             Path file = LedgerFiles.of(node).results().getFirst();
             Path hidden = Files.move(file, folder.resolve("hidden"));
 
@@ -305,19 +309,19 @@ class LoneCoordinatorTest {
         }
     }
 
-    @Test
-    void noResultIsLostWithTheDatabaseWhileTheLogIsWhole() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noResultIsLostWithTheDatabaseWhileTheLogIsWhole(boolean wholeFile) throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String id = node.ada().complete(1, 3000);
             Path database = LedgerFolder.in(node.stateDir).database();
             node.stop();
-            Folders.flipByte(database, 1);
-            restart(cluster);
-            node.ada().assertDrawn(id, 1, 3000);
-
-            node.stop();
-            Files.delete(database);
+            if (wholeFile) {
+                Files.delete(database);
+            } else {
+                Folders.flipByte(database, 1);
+            }
             restart(cluster);
             node.ada().assertDrawn(id, 1, 3000);
         }

@@ -25,6 +25,7 @@ import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.Document;
 import org.larkspur.coordinator.ledger.Folders;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.LedgerFiles;
 import org.larkspur.coordinator.ledger.LedgerFolder;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -162,6 +163,7 @@ class MigrationTest {
             node.stop();
             Folders.empty(node.stateDir);
             Folders.empty(node.markDir);
+            LedgerFiles.mark(node.markDir, 1, OldLedger.SNAPSHOT);
         }
         return cluster;
     }

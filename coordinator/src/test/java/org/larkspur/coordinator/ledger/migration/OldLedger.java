@@ -32,7 +32,7 @@ import org.larkspur.coordinator.ledger.LedgerFolder;
 final class OldLedger {
     static final long TERM = 5;
     static final AnalystId ADA = new AnalystId("ada");
-    private static final long SNAPSHOT = 10;
+    static final long SNAPSHOT = 10;
 
     private final ByteArrayOutputStream pack = new ByteArrayOutputStream();
     private final List<PackedSnapshot.Row> rows = new ArrayList<>();
