@@ -9,7 +9,7 @@ info:
     follow a redirect. After a 503 or a broken connection a submission may or may not have been accepted: send it
     again with the same `request_id`.
 
-    A job that has ended never changes. It is kept for 30 days. If your share of the space is full, your new jobs
+    A job that has ended never changes. It is kept for 30 days by default. If your share of the space is full, your new jobs
     get 429 until some of your old ones have expired.
 security:
   - token: []
