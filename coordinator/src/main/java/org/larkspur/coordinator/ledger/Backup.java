@@ -167,7 +167,7 @@ public final class Backup {
             // So that it can be read from a medium that cannot be written.
             finished.script("PRAGMA journal_mode = DELETE");
         }
-        Durable.sync(database.getParent());
+        Durable.sync(database); Durable.sync(database.getParent());
         return new Summary(jobs, bytes, List.copyOf(damaged));
     }
 

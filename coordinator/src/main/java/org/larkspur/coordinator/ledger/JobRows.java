@@ -22,6 +22,10 @@ final class JobRows {
     private final LinkedHashMap<JobId, Stored> unfinished = new LinkedHashMap<>();
     private long hash;
 
+    /** The last row that {@link #auditNext} has read, and the sum of the hashes that the rows up to it have now. */
+    private long audited;
+    private long auditedHash;
+
     JobRows(Database database, Head head) throws IOException {
         this.database = database;
         shares = new Shares(database);
@@ -91,6 +95,26 @@ final class JobRows {
 
     List<Stored> after(long number, int limit) throws IOException {
         return select("WHERE number > ? ORDER BY number LIMIT ?", _ -> true, number, limit);
+    }
+
+    /**
+     * Checks the next few rows, and that every index leads to them. After the last it checks that they were all the rows,
+     * gives none, and begins again. Rows may change between the calls.
+     */
+    List<Stored> auditNext(int limit) throws IOException {
+        List<Stored> next = after(audited, limit);
+        for (Stored stored : next) {
+            requireIndexed(stored);
+            audited = stored.number();
+            auditedHash += stored.hash();
+        }
+        if (next.isEmpty()) {
+            long ofRows = auditedHash;
+            audited = 0;
+            auditedHash = 0;
+            LedgerDatabase.requireTotals(database, ofRows);
+        }
+        return next;
     }
 
     boolean namesFile(String name) throws IOException {
@@ -166,7 +190,7 @@ final class JobRows {
                     before.map(stored -> stored.row().pieces(document)).orElse(List.of());
             writeDocument(number, document, had, row.places(document), contents);
         }
-        hash += hashed.hash;
+        addHash(number, hashed.hash);
         if (job.hasEnded()) {
             unfinished.remove(job.id());
             hash += shares.count(row, 1);
@@ -199,8 +223,31 @@ final class JobRows {
         }
     }
 
+    private void addHash(long number, long change) {
+        hash += change;
+        auditedHash += number <= audited ? change : 0;
+    }
+
+    private void requireIndexed(Stored stored) throws IOException {
+        Job job = stored.row().job();
+        for (String twin : List.of("", "_twin")) {
+            requireEntry("by_id" + twin, "id = ?", stored.number(), job.id().name());
+            if (job.requestId() != null) {
+                requireEntry("by_request" + twin, "analyst = ? AND request_id = ?", stored.number(), job.analyst().name(), key(job.requestId()));
+            }
+        }
+        requireEntry("by_analyst", "analyst = ? AND accepted_at = ?", stored.number(), job.analyst().name(), job.acceptedAt());
+        requireEntry("by_end", "ended_on_clock IS ? AND ended_at = ?", stored.number(), job.hasEnded() ? stored.row().endedOnClock() : null, job.endedAt());
+    }
+
+    private void requireEntry(String index, String condition, Object... numberAndKey) throws IOException {
+        if (database.list("SELECT 1 FROM jobs INDEXED BY " + index + " WHERE number = ? AND " + condition, _ -> true, numberAndKey).isEmpty()) {
+            throw new DamagedLedger("the index " + index + " has lost a job");
+        }
+    }
+
     private void discount(Stored stored) throws IOException {
-        hash -= stored.hash();
+        addHash(stored.number(), -stored.hash());
         if (stored.row().job().hasEnded()) {
             hash += shares.count(stored.row(), -1);
         }

@@ -22,7 +22,7 @@ import org.larkspur.coordinator.ledger.JobRows.Stored;
  * Changes reach the file together, at the next {@link #commit}.
  */
 public final class JobTable implements Closeable {
-    private static final int ROWS_AT_A_TIME = 64;
+    private static final int ROWS_AT_A_TIME = 16;
     private static final int PAGES_FREED_AT_A_TIME = 2048;
 
     /** Gives the bytes of small pieces. */
@@ -236,15 +236,14 @@ public final class JobTable implements Closeable {
         }
     }
 
-    /** A few rows at a time, so that entries are applied meanwhile. */
+/** A few rows at a time, so that entries are applied meanwhile. */
     public void forEach(Visitor visitor) throws IOException, InterruptedException {
-        for (List<Stored> some = after(0);
-                !some.isEmpty();
-                some = after(some.getLast().number())) {
-            for (Stored stored : some) {
-                visitor.visit(stored.row(), place -> bytesAt(stored.number(), place));
-            }
-        }
+        for (List<Stored> some = after(0); !some.isEmpty(); some = after(some.getLast().number())) { visit(some, visitor); }
+    }
+
+    /** As {@link #forEach}, and proves that no row is missing from the table or from an index. For one thread at a time. */
+    void audit(Visitor visitor) throws IOException, InterruptedException {
+        for (List<Stored> some = auditNext(); !some.isEmpty(); some = auditNext()) { visit(some, visitor); }
     }
 
     /** Drops what has not been committed. */
@@ -252,6 +251,12 @@ public final class JobTable implements Closeable {
     public synchronized void close() throws IOException {
         database.close();
     }
+
+    private void visit(List<Stored> some, Visitor visitor) throws IOException, InterruptedException {
+        for (Stored stored : some) { visitor.visit(stored.row(), place -> bytesAt(stored.number(), place)); }
+    }
+
+    private synchronized List<Stored> auditNext() throws IOException { return rows.auditNext(ROWS_AT_A_TIME); }
 
     private synchronized List<Stored> after(long number) throws IOException {
         return rows.after(number, ROWS_AT_A_TIME);

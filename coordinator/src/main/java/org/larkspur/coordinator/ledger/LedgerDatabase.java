@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.ledger;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,14 +65,14 @@ public final class LedgerDatabase {
         }
     }
 
-    /** As it is after one entry. The copy is checked and durable. */
+    /** As it is after one entry. The copy is checked, but not synced. */
     public static void copy(Path file, Path to, BooleanSupplier wanted) throws IOException {
         try (Database database = Database.toRead(file)) {
             database.continueWhile(wanted);
-            database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
+            database.script("PRAGMA synchronous = OFF"); database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
         }
         check(to, wanted);
-        Durable.sync(to);
+        
     }
 
     /** Reads every page, and proves that the indexes match the rows, and that the rows are all those that were written. */
@@ -85,16 +86,22 @@ public final class LedgerDatabase {
             }
             database.run("BEGIN");
             LongAdder sum = new LongAdder();
-            database.list("SELECT json, hash FROM jobs UNION ALL SELECT json, hash FROM shares", row -> {
+            database.list("SELECT json, hash FROM jobs", row -> {
                 sum.add(Hashed.read(row).hash);
                 return null;
             });
-            Head head = Head.readFrom(database);
-            int values = database.list("SELECT json, hash FROM site_values", row -> Hashed.read(row).hash)
-                    .size();
-            if (sum.sum() != head.hash() || values != head.values()) {
-                throw new DamagedLedger(file + " does not hold the rows that were written to it");
-            }
+requireTotals(database, sum.sum()); } }
+
+    /** Checks all that is not a job, and that the jobs' hashes add up to what was written. */
+    static void requireTotals(Database database, long ofJobs) throws IOException {
+        Head head = Head.readFrom(database);
+        long ofShares = hashesIn(database, "shares").stream().mapToLong(Long::longValue).sum();
+        if (ofJobs + ofShares != head.hash() || hashesIn(database, "site_values").size() != head.values()) {
+            throw new DamagedLedger(database.file() + " does not hold the rows that were written to it");
         }
+    }
+
+    private static List<Long> hashesIn(Database database, String table) throws IOException {
+        return database.list("SELECT json, hash FROM " + table, row -> Hashed.read(row).hash);
     }
 }

@@ -18,7 +18,10 @@ final class Scrubber {
     /** Checks 64 GiB in little more than an hour. */
     private static final long SCRUB_BYTES_PER_MILLI = 16 << 10;
 
-    private interface Mender {
+    /** And 2 million jobs in three hours. */
+private static final long MILLIS_PER_JOB = 5;
+
+private interface Mender {
         void write(byte[] sound) throws IOException;
     }
 
@@ -69,9 +72,7 @@ final class Scrubber {
     /** Reads all that is kept, slowly. */
     void scrub() throws InterruptedException {
         try {
-            LedgerDatabase.check(
-                    machine.folder().database(), () -> !Thread.currentThread().isInterrupted());
-            machine.table().forEach(this::scrub);
+            machine.table().audit(this::scrub);
         } catch (DamagedLedger damage) {
             machine.noteDamage(damage);
         } catch (IOException e) {
@@ -95,7 +96,7 @@ final class Scrubber {
                 }
             }
         }
-        Thread.sleep(1 + row.bytes() / SCRUB_BYTES_PER_MILLI);
+        Thread.sleep(MILLIS_PER_JOB + row.bytes() / SCRUB_BYTES_PER_MILLI);
     }
 
     /** The hash is this ledger's own, so a peer that lags or is damaged cannot slip in other bytes. */

@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.ledger;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -179,6 +180,21 @@ class JobTableTest {
         apply(new Command.Age(1, 100, 9));
         assertThat(kept()).isEmpty();
         assertThat(table.hash()).isZero();
+    }
+
+    @Test
+    void anAuditAllowsForChangesMeanwhileButNotForAMissingRow() throws Exception {
+        accept(JOB);
+        end("a", 5, "x");
+        table.audit((_, _) -> {
+            apply(new Command.Age(2, 1, 1));
+            apply(new Command.Fail(JOB, 6));
+            accept(new JobId("later"));
+            table.commit(TermIndex.valueOf(1, 1));
+        });
+        try (Database behindItsBack = Database.toWrite(folder.resolve("db"))) { behindItsBack.script("DELETE FROM jobs"); }
+
+        assertThatThrownBy(() -> table.audit((_, _) -> {})).isInstanceOf(DamagedLedger.class);
     }
 
     /** A read may fail. It may not deny a job, or give other bytes. */

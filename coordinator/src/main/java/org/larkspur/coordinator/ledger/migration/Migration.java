@@ -155,7 +155,7 @@ public final class Migration {
             if (continuing.isPresent()) {
                 Durable.createFolder(rewritten.snapshot());
                 LedgerDatabase.copy(everything.database(), rewritten.database(), () -> true);
-                Durable.sync(rewritten.snapshot());
+                Durable.sync(rewritten.database()); Durable.sync(rewritten.snapshot());
                 for (LogSegment segment : continuing.get()) {
                     rewrite(segment, replay);
                 }
