@@ -24,6 +24,7 @@ final class JobRows {
 
     /** The last row that {@link #auditNext} has read, and the sum of the hashes that the rows up to it have now. */
     private long audited;
+
     private long auditedHash;
 
     JobRows(Database database, Head head) throws IOException {
@@ -233,15 +234,34 @@ final class JobRows {
         for (String twin : List.of("", "_twin")) {
             requireEntry("by_id" + twin, "id = ?", stored.number(), job.id().name());
             if (job.requestId() != null) {
-                requireEntry("by_request" + twin, "analyst = ? AND request_id = ?", stored.number(), job.analyst().name(), key(job.requestId()));
+                requireEntry(
+                        "by_request" + twin,
+                        "analyst = ? AND request_id = ?",
+                        stored.number(),
+                        job.analyst().name(),
+                        key(job.requestId()));
             }
         }
-        requireEntry("by_analyst", "analyst = ? AND accepted_at = ?", stored.number(), job.analyst().name(), job.acceptedAt());
-        requireEntry("by_end", "ended_on_clock IS ? AND ended_at = ?", stored.number(), job.hasEnded() ? stored.row().endedOnClock() : null, job.endedAt());
+        requireEntry(
+                "by_analyst",
+                "analyst = ? AND accepted_at = ?",
+                stored.number(),
+                job.analyst().name(),
+                job.acceptedAt());
+        requireEntry(
+                "by_end",
+                "ended_on_clock IS ? AND ended_at = ?",
+                stored.number(),
+                job.hasEnded() ? stored.row().endedOnClock() : null,
+                job.endedAt());
     }
 
     private void requireEntry(String index, String condition, Object... numberAndKey) throws IOException {
-        if (database.list("SELECT 1 FROM jobs INDEXED BY " + index + " WHERE number = ? AND " + condition, _ -> true, numberAndKey).isEmpty()) {
+        if (database.list(
+                        "SELECT 1 FROM jobs INDEXED BY " + index + " WHERE number = ? AND " + condition,
+                        _ -> true,
+                        numberAndKey)
+                .isEmpty()) {
             throw new DamagedLedger("the index " + index + " has lost a job");
         }
     }

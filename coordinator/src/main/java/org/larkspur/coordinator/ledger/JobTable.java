@@ -236,14 +236,20 @@ public final class JobTable implements Closeable {
         }
     }
 
-/** A few rows at a time, so that entries are applied meanwhile. */
+    /** A few rows at a time, so that entries are applied meanwhile. */
     public void forEach(Visitor visitor) throws IOException, InterruptedException {
-        for (List<Stored> some = after(0); !some.isEmpty(); some = after(some.getLast().number())) { visit(some, visitor); }
+        for (List<Stored> some = after(0);
+                !some.isEmpty();
+                some = after(some.getLast().number())) {
+            visit(some, visitor);
+        }
     }
 
     /** As {@link #forEach}, and proves that no row is missing from the table or from an index. For one thread at a time. */
     void audit(Visitor visitor) throws IOException, InterruptedException {
-        for (List<Stored> some = auditNext(); !some.isEmpty(); some = auditNext()) { visit(some, visitor); }
+        for (List<Stored> some = auditNext(); !some.isEmpty(); some = auditNext()) {
+            visit(some, visitor);
+        }
     }
 
     /** Drops what has not been committed. */
@@ -253,10 +259,14 @@ public final class JobTable implements Closeable {
     }
 
     private void visit(List<Stored> some, Visitor visitor) throws IOException, InterruptedException {
-        for (Stored stored : some) { visitor.visit(stored.row(), place -> bytesAt(stored.number(), place)); }
+        for (Stored stored : some) {
+            visitor.visit(stored.row(), place -> bytesAt(stored.number(), place));
+        }
     }
 
-    private synchronized List<Stored> auditNext() throws IOException { return rows.auditNext(ROWS_AT_A_TIME); }
+    private synchronized List<Stored> auditNext() throws IOException {
+        return rows.auditNext(ROWS_AT_A_TIME);
+    }
 
     private synchronized List<Stored> after(long number) throws IOException {
         return rows.after(number, ROWS_AT_A_TIME);

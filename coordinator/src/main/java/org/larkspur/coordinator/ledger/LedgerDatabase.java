@@ -1,9 +1,9 @@
 package org.larkspur.coordinator.ledger;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -69,10 +69,10 @@ public final class LedgerDatabase {
     public static void copy(Path file, Path to, BooleanSupplier wanted) throws IOException {
         try (Database database = Database.toRead(file)) {
             database.continueWhile(wanted);
-            database.script("PRAGMA synchronous = OFF"); database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
+            database.script("PRAGMA synchronous = OFF");
+            database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
         }
         check(to, wanted);
-        
     }
 
     /** Reads every page, and proves that the indexes match the rows, and that the rows are all those that were written. */
@@ -90,13 +90,17 @@ public final class LedgerDatabase {
                 sum.add(Hashed.read(row).hash);
                 return null;
             });
-requireTotals(database, sum.sum()); } }
+            requireTotals(database, sum.sum());
+        }
+    }
 
     /** Checks all that is not a job, and that the jobs' hashes add up to what was written. */
     static void requireTotals(Database database, long ofJobs) throws IOException {
         Head head = Head.readFrom(database);
-        long ofShares = hashesIn(database, "shares").stream().mapToLong(Long::longValue).sum();
-        if (ofJobs + ofShares != head.hash() || hashesIn(database, "site_values").size() != head.values()) {
+        long ofShares =
+                hashesIn(database, "shares").stream().mapToLong(Long::longValue).sum();
+        if (ofJobs + ofShares != head.hash()
+                || hashesIn(database, "site_values").size() != head.values()) {
             throw new DamagedLedger(database.file() + " does not hold the rows that were written to it");
         }
     }

@@ -19,9 +19,9 @@ final class Scrubber {
     private static final long SCRUB_BYTES_PER_MILLI = 16 << 10;
 
     /** And 2 million jobs in three hours. */
-private static final long MILLIS_PER_JOB = 5;
+    private static final long MILLIS_PER_JOB = 5;
 
-private interface Mender {
+    private interface Mender {
         void write(byte[] sound) throws IOException;
     }
 

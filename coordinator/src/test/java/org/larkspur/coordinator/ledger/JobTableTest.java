@@ -1,8 +1,8 @@
 package org.larkspur.coordinator.ledger;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -192,7 +192,9 @@ class JobTableTest {
             accept(new JobId("later"));
             table.commit(TermIndex.valueOf(1, 1));
         });
-        try (Database behindItsBack = Database.toWrite(folder.resolve("db"))) { behindItsBack.script("DELETE FROM jobs"); }
+        try (Database behindItsBack = Database.toWrite(folder.resolve("db"))) {
+            behindItsBack.script("DELETE FROM jobs");
+        }
 
         assertThatThrownBy(() -> table.audit((_, _) -> {})).isInstanceOf(DamagedLedger.class);
     }
