@@ -89,7 +89,8 @@ public final class Backup {
         LedgerFolder draft = new LedgerFolder(config.stateDir().resolve("restoring"));
         PrivateFolder.forOwner(config.stateDir());
         boolean hadLedger = Files.exists(ledger.root());
-        try (Closeable _ = ledger.lock()) {
+        try (Closeable _ = ledger.lock();
+                Closeable _ = () -> FileUtils.deleteFully(draft.root())) {
             FileUtils.deleteFully(draft.root());
             Durable.createFolder(draft.snapshot());
             Summary summary = backup.copyTo(draft.database(), draft.root());

@@ -117,12 +117,7 @@ class ProvenLoopsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "mean((z > 0) == y)",
-                "mean(sigmoid(z))",
-                "sum(sigmoid(z) * weight * m) / sum(weight * m)"
-            })
+    @ValueSource(strings = {"mean((z > 0) == y)", "mean(sigmoid(z))", "sum(sigmoid(z) * weight * m) / sum(weight * m)"})
     void theSitesConfirmWhatIsWrittenOfTheScores(String measure) throws InterruptedException {
         String script = loop(DESCENT) + "; z = X %*% B[1:8, ]; B = " + measure;
         assertThat(withinItsBound(script, Scripts.PREDICTED).prediction().iterations())

@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -54,6 +56,7 @@ public final class InheritedJobs implements Closeable {
     private final JobImports imports;
     private final List<Path> folders;
     private final Set<String> satisfied = new HashSet<>();
+    private final Map<String, String> troubles = new HashMap<>();
     private final PeriodicTask rounds;
     private int given;
 
@@ -95,7 +98,12 @@ public final class InheritedJobs implements Closeable {
                     FileUtils.deleteFully(discarded());
                 }
             } catch (IOException e) {
-                LOG.debug("{} cannot yet be offered the jobs from before the upgrade", coordinator, e);
+                if (!e.toString().equals(troubles.put(coordinator, e.toString()))) {
+                    LOG.info(
+                            "{} cannot yet be offered the jobs from before the upgrade: {}",
+                            coordinator,
+                            e.getMessage());
+                }
             }
         }
         imports.setPending(!folders.isEmpty());
