@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -58,7 +59,8 @@ final class FileSweeper {
     }
 
     private void mark() throws IOException, InterruptedException {
-        try (DirectoryStream<Path> files = machine.files().list()) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(machine.folder().files())) {
             for (Path file : files) {
                 String name = file.getFileName().toString();
                 if (machine.ask(table -> table.namesFile(name))) {

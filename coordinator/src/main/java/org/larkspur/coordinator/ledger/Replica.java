@@ -30,12 +30,9 @@ import org.larkspur.protocol.PeriodicTask;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.PrivateFolder;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This coordinator's Ratis server, with its high-water mark and its connections to the other coordinators. */
 final class Replica implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(LedgerFolder.GROUP);
 
     /** Twice the longest election timeout, after which a majority that could not hear this leader has chosen another. */

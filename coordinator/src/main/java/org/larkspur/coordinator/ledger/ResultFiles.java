@@ -4,7 +4,6 @@ import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -136,10 +135,6 @@ public final class ResultFiles {
 
     synchronized void unpin(String name) {
         pins.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
-    }
-
-    DirectoryStream<Path> list() throws IOException {
-        return Files.newDirectoryStream(folder);
     }
 
     synchronized void markUnwanted(String name) {

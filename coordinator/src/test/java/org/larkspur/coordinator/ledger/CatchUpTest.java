@@ -27,7 +27,7 @@ import org.larkspur.coordinator.jobs.JobLimits;
 
 /** Three coordinators, of which one is sent a snapshot, or has a disk that fails it. */
 @Execution(ExecutionMode.CONCURRENT)
-class CatchUpTest {
+public class CatchUpTest {
     private static final int LOG_ENTRIES = 64;
 
     @TempDir
@@ -248,7 +248,7 @@ class CatchUpTest {
     }
 
     /** Until the leader's log has lost all that it holds now, as if the followers that are away had been so for long. */
-    static void cutTheLog(Coordinators cluster, Node leader) throws IOException {
+    public static void cutTheLog(Coordinators cluster, Node leader) throws IOException {
         long end = logOf(leader).getNextIndex();
         for (Node follower : cluster.others(leader)) {
             leader.ledger.replica().rpc().needs().note(RaftPeerId.valueOf(follower.name), Long.MAX_VALUE);

@@ -21,12 +21,15 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.jobs.JobLimits;
+import org.larkspur.coordinator.ledger.CatchUpTest;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.Document;
 import org.larkspur.coordinator.ledger.Folders;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LedgerFiles;
 import org.larkspur.coordinator.ledger.LedgerFolder;
+import org.larkspur.coordinator.ledger.Retention;
 
 @Execution(ExecutionMode.CONCURRENT)
 class MigrationTest {
@@ -63,6 +66,25 @@ class MigrationTest {
                         .contains(Job.Outcome.FAILED);
                 assertThat(node.ledger.requested(OldLedger.ADA, "r")).isEmpty();
                 assertThat(node.ledger.valuesWithPrefix("site").get("site")).containsExactly(7);
+            }
+        }
+    }
+
+    @Test
+    void theJobsOfALedgerThatStartsSoLateThatASnapshotReplacesItAreKept() throws IOException {
+        try (Coordinators cluster = emptied(3)) {
+            Node late = cluster.nodes.getFirst();
+            old.withResults("a").writeTo(ledgerOf(late));
+            for (Node node : cluster.others(late)) {
+                new OldLedger().writeTo(ledgerOf(node));
+                node.start();
+            }
+            CatchUpTest.cutTheLog(cluster, cluster.leader());
+            late.start();
+
+            await().until(() -> Folders.named(folder, InheritedJobs.PREFIX).isEmpty());
+            for (Node node : cluster.nodes) {
+                assertResults(node, "a");
             }
         }
     }
@@ -121,6 +143,7 @@ class MigrationTest {
             Node node = cluster.nodes.getFirst();
             AttemptId queued = old.withResults("a").accept("queued", null);
             AttemptId writing = old.accept("writing", null);
+            old.loseAnEntry();
             old.log(new Command.Start(writing, 1), Map.of());
             old.loseAnEntry();
             old.complete(writing, 2);
@@ -158,7 +181,8 @@ class MigrationTest {
     }
 
     private Coordinators emptied(int count) throws IOException {
-        Coordinators cluster = new Coordinators(folder, count);
+        Coordinators cluster = new Coordinators(
+                folder, count, JobLimits.STANDARD, new Retention(Duration.ofDays(30), 1000, Long.MAX_VALUE, 16));
         for (Node node : cluster.nodes) {
             node.stop();
             Folders.empty(node.stateDir);
