@@ -1,5 +1,6 @@
 """The checker's lesser claims have no patch that breaks the engine, so each is shown a made-up record that breaks it."""
 
+import gzip
 import math
 import os
 import socket
