@@ -614,6 +614,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1533](1533-a-seal-on-retired-fingerprints.md) | A checksum for the fingerprints of a retired table |
 | [1534](1534-a-shift-in-two-parts.md) | A shift in two parts |
 | [1535](1535-a-job-names-its-sites.md) | A job names its sites |
+| [1545](1545-the-ledger-in-a-database.md) | The ledger's rows in SQLite, and its large results in files |
+| [1546](1546-migrating-ledgers-that-differ.md) | Migrating ledgers that may differ, and restoring a backup |
+| [1547](1547-two-million-jobs.md) | The ledger with two million jobs |
 | [1565](1565-a-site-judges-arguments-not-rehearsals.md) | A site judges arguments, not rehearsals |
 | [1566](1566-declared-segments-are-not-enough.md) | Declared segments are not enough |
 | [1580](1580-the-search-for-bins-inside-one-job.md) | The search for bins inside one job |
