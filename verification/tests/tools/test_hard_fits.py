@@ -213,6 +213,22 @@ def test_an_exact_fit_completes_and_has_no_tests(client, weight):
     assert model.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
 
 
+def test_a_ridge_that_fits_exactly_has_no_tests(client):
+    model = Ridge(0, client=client).fit("loans", "gross", ["net", "interest"])
+    assert_allclose(model.coef_, [1, 1], rtol=1e-9)
+    assert model.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
+
+
+@pytest.mark.parametrize("weight", [None, "weight"])
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_poisson_fit_of_a_constant_label_has_only_an_intercept(client, count, weight):
+    model = GLM("poisson", client=client).fit("loans", f"0 * x + {count}", ["x"], sample_weight=weight)
+    assert_allclose(model.summary().coefficient, [0, np.log(count)], atol=1e-12)
+    design = design_of(model)
+    information = count * design.T * (LOANS[weight].to_numpy() if weight else 1) @ design
+    assert_allclose(model.summary().std_error ** 2, np.diag(np.linalg.inv(information)), rtol=1e-9)
+
+
 def test_a_ridges_errors_keep_their_digits_where_the_penalty_outweighs_the_rows(client):
     model = Ridge(1e19, client=client).fit("loans", "t", ["x"], sample_weight="loss")
     x, t = (LOANS[name] - np.average(LOANS[name], weights=LOANS.loss) for name in ("x", "t"))

@@ -45,7 +45,7 @@ public final class ModelQuestions {
     private boolean binaryLabel;
     private double mostScore = Double.POSITIVE_INFINITY;
 
-    ModelQuestions(LogisticModel written, CallSite origin, SiteGroups groups) {
+    public ModelQuestions(LogisticModel written, CallSite origin, SiteGroups groups) {
         this.groups = groups;
         this.origin = origin;
         this.rules = new RewriteRules(RowTraits.memo(), groups, Rounding.NONE);
@@ -64,7 +64,11 @@ public final class ModelQuestions {
 
     /** Makes the questions cover the aggregate too. Returns false if it is of another model, or of several groups of sites. */
     public boolean cover(LogisticAggregate aggregate) {
-        LogisticModel written = aggregate.model();
+        // A cohort names the dataset of its first operand, so y * log(p) and t(X) %*% r name two that have the same
+        // rows.
+        Cohort rows =
+                new Cohort(model.cohort().base(), aggregate.model().cohort().filters());
+        LogisticModel written = aggregate.model().over(rows, value -> value);
         if (!rewrite(written).equals(model)) {
             return false;
         }
@@ -79,12 +83,23 @@ public final class ModelQuestions {
                 && !written.cohort().equals(model.cohort())
                 && (written.hasOffset()
                         || !rewrite(written.unweighted()).cohort().equals(model.cohort()))) {
+            if (!limited.equals(model) && !limited.equals(written)) {
+                return false;
+            }
             limited = written;
+        }
+        if ((aggregate.isLoss() && !weighsOnlyTheCohort(written)) || (hasLoss && !weighsOnlyTheCohort(limited))) {
+            return false;
         }
         return groups.together(RowExpr.datasetsOf(Stream.concat(
                         model.cohort().filters().stream(),
                         Stream.of(model.design(), model.label(), model.weight(), model.offset()))
                 .toList()));
+    }
+
+    /** A row that a mask has zeroed in the design adds nothing to a gradient, but log(2) to a loss. */
+    private boolean weighsOnlyTheCohort(LogisticModel written) {
+        return rules.apply(Stage.LOGICAL, written.someTotal(), _ -> {}).cohort().equals(model.cohort());
     }
 
     public boolean covers(LogisticAggregate aggregate) {
@@ -129,6 +144,17 @@ public final class ModelQuestions {
     /** The replies for the script. */
     public Question forScript(PathPoints points, double misfit, double steadyRatio) {
         return path(limited, points, new PathTerms(hasLoss, binaryLabel, mostScore, misfit, steadyRatio));
+    }
+
+    /** One of each kind, for an approval. It binds neither the points of a path nor its terms. */
+    public List<Fragment> examples() {
+        PathPoints anywhere = new PathPoints(Matrix.filled(model.design().cols(), 1, 0));
+        Stream<Question> own =
+                Stream.of(curvature(true), curvature(false), forGuess(anywhere), forScript(anywhere, 0, 0));
+        return Stream.<Fragment>concat(
+                        Stream.concat(premises().stream(), own).map(Question::fragment),
+                        moments().stream().flatMap(product -> product.tables().stream()))
+                .toList();
     }
 
     private Question path(LogisticModel rows, PathPoints points, PathTerms terms) {

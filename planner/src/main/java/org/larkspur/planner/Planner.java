@@ -16,7 +16,6 @@ import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
-import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
@@ -145,7 +144,7 @@ public final class Planner {
 
     /** A run that asks only what it will use, for a caller that answers some of that itself. */
     public Execution startUnplanned(Rounding rounding) {
-        return script.start(args, catalog, rounding, Speculation.OFF);
+        return script.startBrief(args, catalog, rounding);
     }
 
     /** Answers by the plan whatever the execution demands. */

@@ -23,6 +23,8 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -52,12 +54,26 @@ final class PooledData {
 
     private record Row(long key, double[] cells) {}
 
-    /** @param owner is shown each schema that is drafted */
-    PooledData(Path data, PrintWriter owner) throws IOException {
+    /**
+     * @param sites whose files to read, or null for all
+     * @param owner is shown each schema that is drafted
+     */
+    PooledData(Path data, List<String> sites, PrintWriter owner) throws IOException {
         this.owner = owner;
-        for (DataFile file : DataFile.inDataFolder(data)) {
+        List<DataFile> files = DataFile.inDataFolder(data);
+        for (DataFile file : sites == null ? files : ofSites(files, sites)) {
             datasets.computeIfAbsent(file.dataset(), _ -> new ArrayList<>()).add(file);
         }
+    }
+
+    private static List<DataFile> ofSites(List<DataFile> files, List<String> sites) {
+        List<String> all = files.stream().map(DataFile::site).distinct().toList();
+        for (String site : sites) {
+            if (!all.contains(site)) {
+                throw Submission.noSuchSite(site, all);
+            }
+        }
+        return files.stream().filter(file -> sites.contains(file.site())).toList();
     }
 
     Datasets.Whole read(DatasetName name) {
@@ -75,12 +91,14 @@ final class PooledData {
         List<Holding> holdings = new ArrayList<>();
         Map<SiteId, List<Row>> rowsAt = new HashMap<>();
         int height = 0;
+        Currencies currencies = new Currencies();
         try {
             Map<DataFile, SchemaFile> schemas = DataFile.schemas(files, owner);
             for (DataFile file : files) {
                 List<Row> rows = new ArrayList<>();
                 Holding holding = collect(file, schemas.get(file), rows, height);
                 holdings.add(holding);
+                SourceFiles.requireSame(currencies, file.path(), holding.currencies());
                 if (!holding.schema().equals(holdings.getFirst().schema())) {
                     throw new CommandFailure(file.path() + ": it does not have the columns of "
                             + files.getFirst().path());
@@ -140,7 +158,8 @@ final class PooledData {
                     rows.size(),
                     source.hasKeys() ? (double) meanKey : Double.NaN,
                     Holding.restOf(meanKey),
-                    KeyDigest.EMPTY);
+                    KeyDigest.EMPTY,
+                    source.currencies());
         } catch (ImportException refused) {
             throw new CommandFailure(refused.in(file.path()).getMessage());
         }

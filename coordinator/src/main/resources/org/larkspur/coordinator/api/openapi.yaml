@@ -121,6 +121,11 @@ paths:
   /v1/datasets:
     get:
       summary: The catalog
+      parameters:
+        - name: site
+          in: query
+          description: Shows it as a job that names these sites sees it.
+          schema: {type: array, items: {type: string}}
       responses:
         "200":
           description: Every dataset, as its sites last announced it.
@@ -276,6 +281,11 @@ components:
                 type: [string, "null"]
                 minLength: 1
                 maxLength: 256
+              sites:
+                description: The job uses only these sites' rows, and needs no other site.
+                type: [array, "null"]
+                minItems: 1
+                items: {type: string}
               tolerance:
                 description: The relative error that you accept.
                 type: [number, "null"]
@@ -405,6 +415,11 @@ components:
           type: object
           additionalProperties: {type: number}
         printed: {type: array, items: {type: string}}
+        seconds:
+          description: Where the job's time went. Live while it runs, and absent unless it has run.
+          type: object
+          required: [queued, planning, links, scanning, checking, computing]
+          additionalProperties: {type: number}
         stats:
           description: Of the current attempt, and live while it runs.
           type: object
@@ -423,6 +438,7 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         script: {type: string}
         args: {type: object}
+        sites: {type: array, items: {type: string}}
         tolerance: {type: number}
 
     Plan:

@@ -71,7 +71,9 @@ sealed class Run implements Execution permits RehearsedRun {
                 datasets,
                 rounding,
                 speculation,
-                datasets instanceof Datasets.Pooled ? Limits.POOLED : Limits.FEDERATED,
+                datasets instanceof Datasets.Pooled
+                        ? Limits.POOLED
+                        : program.isOfTheLibrary() ? Limits.LIBRARY : Limits.FEDERATED,
                 Optional.empty());
     }
 
@@ -108,7 +110,10 @@ sealed class Run implements Execution permits RehearsedRun {
             boolean pending = sweep().finish();
             settleGuesses();
             if (!atBackEdge || !pending || graph.backlog().allowsIteration()) {
-                run();
+                do {
+                    run();
+                } while (graph.backlog().allowsAnotherCall()
+                        && awaited.filter(machine::turnToAnother).isPresent());
             }
             GraphWalk sweep = sweep();
             if (sweep.finish()) {
@@ -173,6 +178,7 @@ sealed class Run implements Execution permits RehearsedRun {
                     graph.backlog().startIteration();
                 }
                 atBackEdge = machine.next() instanceof Instruction.Repeat loop
+                        && !machine.isInLapply()
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 graph.at(machine.line());
                 graph.ranges()

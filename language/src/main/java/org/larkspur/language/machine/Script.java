@@ -2,6 +2,7 @@ package org.larkspur.language.machine;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -20,6 +21,7 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
+import org.larkspur.language.builtin.Arguments;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
@@ -55,6 +57,18 @@ public final class Script {
         return new Run(program, args, new Datasets.Federated(catalog), rounding, speculation);
     }
 
+    /** A run with a rehearsal's small allowance of time, for answers that may be made up and so may keep a loop from ending. */
+    public Execution startBrief(Map<String, Object> args, Catalog catalog, Rounding rounding) {
+        return new Run(
+                program,
+                args,
+                new Datasets.Federated(catalog),
+                rounding,
+                Speculation.OFF,
+                Limits.REHEARSAL,
+                Optional.empty());
+    }
+
     public Rehearsal rehearse(Map<String, Object> args, Catalog catalog) {
         return rehearse(args, catalog, Speculation.ON);
     }
@@ -88,7 +102,10 @@ public final class Script {
 
     /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */
     public Set<DatasetName> datasets(Map<String, Object> args, Catalog catalog) {
-        Predicate<String> mayBeRead = program.readNames().given(args);
+        Set<String> typed = program.signature()
+                .map(signature -> Arguments.datasets(signature, args, catalog))
+                .orElse(Set.of());
+        Predicate<String> mayBeRead = program.readNames().given(args).or(typed::contains);
         return catalog.names().stream()
                 .filter(dataset -> mayBeRead.test(dataset.name()))
                 .collect(Collectors.toCollection(TreeSet::new));

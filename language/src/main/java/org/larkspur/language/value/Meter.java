@@ -73,9 +73,10 @@ public final class Meter {
 
     /** Whether or not the sites need to be asked. */
     void useAggregate() {
-        if (++usesOfAggregates > MOST_USES_OF_AGGREGATES) {
+        long most = Math.max(MOST_USES_OF_AGGREGATES, 5 * limits.aggregates());
+        if (++usesOfAggregates > most) {
             throw Errors.limit(
-                    "the script used aggregates more than " + MOST_USES_OF_AGGREGATES + " times",
+                    "the script used aggregates more than " + most + " times",
                     "Look for a loop that never ends, or compute before the loop what does not change in it.");
         }
     }
@@ -117,7 +118,9 @@ public final class Meter {
         }
         long live = liveCells.getAsLong();
         requireRoomFor(live);
-        uncounted = expected + Math.max(LEAST_CELLS_BETWEEN_COUNTS, live / 4);
+        // A search of the library makes many small values, and keeps very few of them.
+        int patience = limits.equals(Limits.LIBRARY) ? 32 : 1;
+        uncounted = expected + Math.max(patience * LEAST_CELLS_BETWEEN_COUNTS, live / 4);
         hold(live + live / 4 + expected);
     }
 

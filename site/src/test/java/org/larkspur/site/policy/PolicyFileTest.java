@@ -57,7 +57,10 @@ class PolicyFileTest {
         JsonFile.write(folder.resolve("late.json"), new Approval(script, List.of(), List.of()));
 
         assertThat(policy.current().admits(ADA)).isTrue();
-        assertThat(policy.approvals().admit(script.lineage())).isTrue();
+        assertThat(JobScript.of(script.scriptSha256(), Map.of())
+                        .under(policy.approvals(), List.of())
+                        .objection())
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -65,6 +68,8 @@ class PolicyFileTest {
             strings = {
                 "",
                 "null",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [], \"masked_joins_with\": [], \"segments\": {\"loans\": {\"term\": [\"long\"]}}}",
+                "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [], \"masked_joins_with\": [], \"derived\": {\"loans\": [\"log(\"]}}",
                 "{\"threshold\": 50, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"a\\u0000\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 49, \"analysts\": [\"*\"], \"datasets\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",
                 "{\"threshold\": 50, \"analysts\": [\"*\"], \"scripts\": [\"*\"], \"masked_joins_with\": []}",

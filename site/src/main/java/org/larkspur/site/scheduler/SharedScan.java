@@ -1,0 +1,364 @@
+package org.larkspur.site.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.protocol.FatalErrors;
+import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.scan.BlockWorker;
+import org.larkspur.site.scan.BufferNeeds;
+import org.larkspur.site.scan.CohortCache;
+import org.larkspur.site.scan.Membership;
+import org.larkspur.site.scan.PassResult;
+import org.larkspur.site.scan.ReadBuffers;
+import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.RowCursor;
+import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.ScanConsumer;
+import org.larkspur.site.scan.ScanGauges;
+import org.larkspur.site.scan.ScanMeter;
+import org.larkspur.site.scan.ScanTask;
+import org.larkspur.site.scheduler.CircularScan.Turn;
+import org.larkspur.site.scheduler.SharingPolicy.Lane;
+import org.larkspur.site.store.DiskWatch;
+
+/**
+ * The threads that read a site's blocks. A thread takes the next block of a {@link CircularScan} together with all its
+ * consumers, so a consumer joins at any block and has seen them all one pass later. The {@link SharingPolicy} says
+ * which circular scan goes next.
+ */
+public final class SharedScan implements Scan {
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition changed = lock.newCondition();
+    private final ScanAdmission admission;
+    private final ReadBuffers buffers;
+    private final List<CircularScan> circularScans = new ArrayList<>();
+    private final Deque<ScheduledPass> ended = new ArrayDeque<>();
+    private final SharingPolicy<KeptValues> policy = new SharingPolicy<>(System::nanoTime, KeptValues::closed);
+    private final ScanMeter meter = new ScanMeter();
+    private final DiskWatch disks;
+    private final CohortCache cohorts;
+    private final List<Thread> threads;
+    private boolean closed;
+    /** The threads that have a block to scan, and no room to hold it. */
+    private int wantingRoom;
+
+    /** @param memory pays for the consumers and the cohorts' bitmaps */
+    public SharedScan(int threadCount, RowMemory memory) {
+        admission = new ScanAdmission(memory.work());
+        disks = memory.diskWatch();
+        buffers = new ReadBuffers(threadCount);
+        cohorts = new CohortCache(memory.budget());
+        threads = IntStream.range(0, threadCount)
+                .mapToObj(index -> FatalErrors.essential("scan-" + index).unstarted(() -> work(index)))
+                .toList();
+        threads.forEach(Thread::start);
+    }
+
+    @Override
+    public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
+        Membership membership = null;
+        try {
+            CohortName name = request.nameOf(cohort);
+            membership = Membership.of(request, cohort, name, cohorts);
+            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size());
+            if (task.isPointless()) {
+                task.finish();
+            } else if (task.footprint.bytes() > buffers.limit()) {
+                throw Declined.because(Refusal.TOO_LARGE);
+            } else {
+                enqueue(task, name.unfiltered());
+            }
+            return task.done;
+        } catch (RuntimeException | Error e) {
+            if (membership != null) {
+                membership.release();
+            }
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** @param memory whose budget this scan was given */
+    public ScanGauges gauges(RowMemory memory) {
+        return new ScanGauges(
+                memory.budget().used(),
+                memory.budget().peak(),
+                memory.budget().limit(),
+                memory.spill().used(),
+                memory.intermediates(),
+                meter.bytes(),
+                meter.passes(),
+                consumers(),
+                meter.bytesPerSecond() * threads.size(),
+                meter.flopsPerSecond() * threads.size());
+    }
+
+    int consumers() {
+        lock.lock();
+        try {
+            return admission.consumers();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    ScanMeter meter() {
+        return meter;
+    }
+
+    /** A reader that takes no part in the passes, though what it reads is counted with them. */
+    public RowCursor cursor(Request request, DatasetName base, List<RowExpr> roots, long firstRow, long rows) {
+        return new RowCursor(request, base, roots, firstRow, rows, meter, disks);
+    }
+
+    /**
+     * Takes room outside the heap for some cursors, if there is any now.
+     *
+     * @return what gives it back
+     * @throws Declined if there will never be so much
+     */
+    public Optional<Runnable> roomForCursors(long bytes) {
+        if (bytes > buffers.mostForCursors()) {
+            throw Declined.because(Refusal.TOO_LARGE);
+        }
+        lock.lock();
+        try {
+            changed.signalAll();
+            return buffers.tryTakeForCursors(bytes) ? Optional.of(() -> cursorsClosed(bytes)) : Optional.empty();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void cursorsClosed(long bytes) {
+        lock.lock();
+        try {
+            buffers.giveBackFromCursors(bytes);
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void enqueue(ScanTask task, CohortName rows) {
+        // Where the disk sets the pace, arithmetic counts for less, and more jobs share a level and its reading.
+        long cost = (long) (task.flopsPerRow / meter.slownessOfReading());
+        lock.lock();
+        try {
+            if (closed) {
+                throw new CancellationException();
+            }
+            admit(new ScheduledPass(task, policy.enter(task.request.chargedTo(), rows, cost)));
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void admit(ScheduledPass pass) {
+        try {
+            admission.enqueue(pass);
+        } catch (Declined full) {
+            policy.leave(pass.place());
+            throw full;
+        }
+    }
+
+    private void work(int thread) {
+        try (BlockWorker worker = new BlockWorker(meter, disks)) {
+            while (doNext(worker, thread)) {}
+        }
+    }
+
+    /** A method of its own, so that a thread that waits does not hold its last consumers, whose memory is given back. */
+    private boolean doNext(BlockWorker worker, int thread) {
+        Optional<Runnable> work = take(worker, thread);
+        work.ifPresent(Runnable::run);
+        return work.isPresent();
+    }
+
+    /**
+     * Waits for a pass to take through the gate, or else for a block to scan. Empty once the scan is closed and has no
+     * consumers.
+     */
+    private Optional<Runnable> take(BlockWorker worker, int thread) {
+        lock.lock();
+        try {
+            while (ended.isEmpty()) {
+                admission.admit(this::join);
+                long pause = Long.MAX_VALUE;
+                Map<Lane, CircularScan> ready = new LinkedHashMap<>();
+                for (CircularScan circularScan : circularScans) {
+                    long pauseLeft = policy.pause(circularScan.lane(), thread);
+                    if (pauseLeft > 0) {
+                        pause = Math.min(pause, pauseLeft);
+                    } else if (circularScan.hasFreeSlots()) {
+                        ready.putIfAbsent(circularScan.lane(), circularScan);
+                    }
+                }
+                CircularScan next = ready.isEmpty() ? null : ready.get(policy.next(ready.keySet()));
+                if (next != null && makeRoom(worker, thread, next.footprint())) {
+                    Turn turn = nextTurn(next, thread);
+                    return Optional.of(() -> scan(worker, thread, turn));
+                } else if (closed && admission.consumers() == 0) {
+                    changed.signalAll();
+                    return Optional.empty();
+                } else if (next != null) {
+                    awaitRoom(worker, thread, pause);
+                } else {
+                    rest(worker, thread, pause);
+                }
+            }
+            ScheduledPass pass = ended.remove();
+            return Optional.of(() -> pass.task().finish(() -> leave(pass)));
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private boolean makeRoom(BlockWorker worker, int thread, BufferNeeds footprint) {
+        long before = buffers.heldBy(thread);
+        long bytes = Math.max(ReadBuffers.SHARE, footprint.bytes());
+        if (!buffers.tryHold(thread, bytes)) {
+            return false;
+        }
+        worker.fit(footprint, bytes);
+        if (bytes < before) {
+            changed.signalAll();
+        }
+        return true;
+    }
+
+    /** It holds nothing meanwhile, and has the threads that rest give up what they hold, so that one of them can go ahead. */
+    private void awaitRoom(BlockWorker worker, int thread, long nanos) {
+        worker.forgetConsumers();
+        freeBuffers(worker, thread);
+        if (wantingRoom++ == 0) {
+            changed.signalAll();
+        }
+        await(nanos);
+        wantingRoom--;
+    }
+
+    private void rest(BlockWorker worker, int thread, long nanos) {
+        boolean idle = nanos == Long.MAX_VALUE;
+        if (idle) {
+            worker.forgetConsumers();
+        }
+        if (wantingRoom > 0
+                || buffers.used() > buffers.limit()
+                || (idle && buffers.heldBy(thread) > ReadBuffers.SHARE)) {
+            freeBuffers(worker, thread);
+        }
+        await(nanos);
+    }
+
+    private void freeBuffers(BlockWorker worker, int thread) {
+        if (buffers.heldBy(thread) > 0) {
+            worker.close();
+            buffers.release(thread);
+            changed.signalAll();
+        }
+    }
+
+    private void leave(ScheduledPass pass) {
+        lock.lock();
+        try {
+            admission.leave(pass);
+            changed.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
+    private void await(long nanos) {
+        try {
+            changed.awaitNanos(nanos);
+        } catch (InterruptedException ignored) {
+            // Only closing the scan ends its threads.
+        }
+    }
+
+    private void join(ScheduledPass pass) {
+        for (CircularScan circularScan : circularScans) {
+            if (circularScan.accepts(pass, buffers.limit())) {
+                circularScan.add(pass);
+                return;
+            }
+        }
+        circularScans.add(new CircularScan(pass.place().lane()));
+        circularScans.getLast().add(pass);
+    }
+
+    /** A lane whose consumers do not fit one thread's buffers has several circular scans, which take turns. */
+    private Turn nextTurn(CircularScan circularScan, int thread) {
+        if (closed) {
+            circularScan.cancel();
+        }
+        Turn turn = circularScan.nextTurn(thread);
+        circularScans.remove(circularScan);
+        if (!circularScan.isEmpty()) {
+            circularScans.add(circularScan);
+        }
+        if (!circularScans.isEmpty()) {
+            changed.signal();
+        }
+        return turn;
+    }
+
+    private void scan(BlockWorker worker, int thread, Turn turn) {
+        long cost = turn.cost();
+        long start = System.nanoTime();
+        long reading = worker.sweep(turn.block(), turn.slots());
+        long nanos = System.nanoTime() - start;
+        lock.lock();
+        try {
+            policy.scanned(turn.lane(), thread, cost, nanos, reading);
+            for (int i = 0; i < turn.passes().size(); i++) {
+                ScheduledPass pass = turn.passes().get(i);
+                if (pass.task().release(turn.slots().get(i))) {
+                    policy.leave(pass.place());
+                    ended.add(pass);
+                    changed.signal();
+                }
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
