@@ -1,7 +1,5 @@
 """Sites that admit the library, called through the raw API. Forged fragments are tried in Java, by `ArgumentRulesTest`."""
 
-import json
-
 import numpy as np
 import pandas as pd
 import pytest
@@ -11,15 +9,10 @@ from ...harness.command import larkspur
 from .. import expect
 from .approvals import admitting_only, approve_all
 
-POLICY = {
-    "threshold": 50,
-    "analysts": ["*"],
-    "datasets": ["*"],
-    "scripts": ["library"],
-    "masked_joins_with": ["*"],
-    "segments": {"loans": {"term": [], "region": [], "issued": ["2021-01-01", "2022-01-01"]}},
-    "fold_seeds": [0, 7],
-}
+POLICY = """
+{"threshold": 50, "analysts": ["*"], "datasets": ["*"], "scripts": ["library"], "masked_joins_with": ["*"],
+ "segments": {"loans": {"term": [], "region": [], "issued": ["2021-01-01", "2022-01-01"]}}, "fold_seeds": [0, 7]}
+"""
 ROWS = 6000
 WHERE = 'term == "long" & issued >= "2021-01-01"'
 
@@ -49,7 +42,7 @@ def cluster(tmp_path_factory):
     for site, name, rows in [("north", "loans", own[:4000]), ("south", "loans", own[4000:]), ("bureau", "bureau", LOANS[["score"]])]:
         (folder / "data" / site).mkdir(parents=True)
         rows.to_csv(folder / "data" / site / f"{name}.csv", index_label="key")
-    (folder / "policy.json").write_text(json.dumps(POLICY))
+    (folder / "policy.json").write_text(POLICY)
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield cluster
         assert cluster.failed_audits() == {}

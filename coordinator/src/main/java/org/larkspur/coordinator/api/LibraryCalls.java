@@ -96,7 +96,7 @@ record LibraryCalls(Jobs jobs) {
         List<String> procedures = parameter.terms().stream()
                 .takeWhile(term -> !term.equals("with"))
                 .toList();
-        if (procedures.stream().map(Procedures.TEXTS::get).noneMatch(fit.script()::equals)) {
+        if (procedures.stream().noneMatch(name -> fit.script().equals(Procedures.TEXTS.get(name)))) {
             throw unusable("'%s' must come from this library's %s"
                     .formatted(parameter.name(), String.join(" or ", procedures)));
         }
