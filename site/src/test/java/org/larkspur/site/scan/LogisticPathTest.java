@@ -150,7 +150,7 @@ class LogisticPathTest {
                 100,
                 (_, col) -> col % 6 == 0
                         ? Math.exp(random.nextGaussian())
-                        : col % 6 == 1 ? random.nextInt(4) / 3 : col == 2 ? 4 : random.nextGaussian())) {
+                        : col % 6 == 1 ? Math.floorDiv(random.nextInt(4), 3) : col == 2 ? 4 : random.nextGaussian())) {
             RowExpr design = standardized(lender.read(LOANS));
             Matrix path = Descents.path(
                     PlainEvaluator.rows(design, lender.data()), lender.data().get(LABELS), 150, 0.05, 0.5);
@@ -159,6 +159,31 @@ class LogisticPathTest {
                     new Fragment.LogisticPath(
                             EVERYONE, design, LABEL, RowExpr.ONE, ZERO, Descents.factored(path), EVERYTHING));
             assertThat(lender.evaluator().slowPaths().terms()).isZero();
+        }
+    }
+
+    /** By then the bounds no longer look at the rows, and go by the column's range and the largest residual. */
+    @Test
+    void aRowThatDominatesIsFoundAtTheEndOfALongPass() {
+        int rows = 40_000;
+        try (Lender lender =
+                lender(rows, 10, (row, col) -> col < 2 && row == rows - 1 ? 1e9 : 0.5 + random.nextDouble())) {
+            RowExpr loans = lender.read(LOANS);
+            RowExpr tame = loans.select(Splitter.range(2, 8));
+            Fragment lawful = new Fragment.LogisticPath(
+                    EVERYONE,
+                    tame,
+                    LABEL,
+                    RowExpr.ONE,
+                    ZERO,
+                    new PathPoints(Matrix.filled(8, 1, 0)),
+                    PathTerms.GRADIENTS);
+            assertRight(lender, lawful);
+            assertThat(lender.answer(lawful.with(EVERYONE, List.of(tame, LABEL, loans.select(0), ZERO))))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
+            assertThat(lender.answer(lawful.with(
+                            EVERYONE, List.of(loans.select(Splitter.range(1, 8)), LABEL, RowExpr.ONE, ZERO))))
+                    .isEqualTo(Refusal.DOMINATED_CELL);
         }
     }
 
