@@ -7,7 +7,7 @@ import pytest
 from ...harness.cluster import eventually, running_cluster
 from ...harness.command import larkspur
 from .. import expect
-from .approvals import admitting_only, approve_all
+from ..privacy.approvals import admitting_only, approve_all
 
 POLICY = """
 {"threshold": 50, "analysts": ["*"], "datasets": ["*"], "scripts": ["library"], "masked_joins_with": ["*"],
