@@ -32,7 +32,7 @@ public final class Library {
         Naming.defineIn(this);
         LevelSets.defineIn(this);
         Resampling.defineIn(this);
-        Sites.defineIn(this);
+        RowLocations.defineIn(this);
         Probes.defineIn(this);
         LoopRanges.defineIn(this);
         Unimplemented.defineIn(this);

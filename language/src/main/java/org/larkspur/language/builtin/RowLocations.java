@@ -23,8 +23,8 @@ import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
 /** The functions that tell where a row value lies, and that take one site's part of it, without naming any site. */
-final class Sites {
-    private Sites() {}
+final class RowLocations {
+    private RowLocations() {}
 
     static void defineIn(Library library) {
         library.define(
@@ -33,11 +33,11 @@ final class Sites {
                 call -> Central.of(Matrix.row(holders(call, rows(call, call.value("X"))).stream()
                         .mapToDouble(Holding::rows)
                         .toArray())));
-        library.define("atSite", "X, k", Sites::atSite);
-        library.define("is.local", "X, ...", Sites::isLocal);
-        library.define("localCohort", "X, beside?", Sites::localCohort);
-        library.define("subset", "X, select", Sites::subset);
-        library.define("foldCombinations", "X", Sites::foldCombinations);
+        library.define("atSite", "X, k", RowLocations::atSite);
+        library.define("is.local", "X, ...", RowLocations::isLocal);
+        library.define("localCohort", "X, beside?", RowLocations::localCohort);
+        library.define("subset", "X, select", RowLocations::subset);
+        library.define("foldCombinations", "X", RowLocations::foldCombinations);
     }
 
     private static Value atSite(Call call) {

@@ -6,7 +6,7 @@ import static org.larkspur.language.SmallConsortium.start;
 
 import org.junit.jupiter.api.Test;
 
-class SitesTest {
+class RowLocationsTest {
     private static final String COHORT = """
             X = read($X); Z = read("Z")
             C = removeEmpty(target = X, margin = "rows", select = X[, 1] > 0 & Z[, 1] > 0)
