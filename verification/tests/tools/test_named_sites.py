@@ -107,6 +107,14 @@ def test_a_site_may_demand_more_lenders_and_a_partner_is_not_one(three):
         assert_of_rows(three.run(GRAM, {}), X)
 
 
+def test_a_procedure_keeps_to_the_named_sites_and_does_not_run_on_one_alone(three):
+    args = {"data": "loans", "columns": "c1"}
+    with policy_with(three, "east", scripts=["library"]):
+        counted = expect.completes(three.run("library:count", args, sites=TWO))
+        assert [count.item() for count in counted.outputs.values()] == [900]
+        assert "more lenders" in three.run("library:count", args, sites=["east"]).error["message"]
+
+
 def test_the_command_names_sites_on_a_cluster_and_on_pooled_files(three, tmp_path):
     script = tmp_path / "rows.dml"
     script.write_text('print(nrow(read("loans")))')
@@ -115,6 +123,7 @@ def test_the_command_names_sites_on_a_cluster_and_on_pooled_files(three, tmp_pat
 
 
 def test_with_a_lender_cut_off_jobs_without_it_complete_under_any_leader(three):
+    leader = three.leader()
     three.command("cut", "south")
     others = larkspur.connect(three.folder).without("south")
     assert others.datasets()["loans"].rows == 900 and others.only("north").datasets()["loans"].rows == 500
@@ -125,7 +134,6 @@ def test_with_a_lender_cut_off_jobs_without_it_complete_under_any_leader(three):
         others.only("south")
 
     with three.analyst() as api:
-        leader = three.leader()
         job = api.submit(DESCENT, {}, sites=TWO, force={"loops": "step"}).body["id"]
         eventually(lambda: api.job(job)["stats"]["round_trips"] > 0, 60, "the job to pin its versions")
         three.kill(leader)

@@ -11,16 +11,16 @@ import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.scan.VectorFunctions;
 
 /**
- * Makes up the rows that a {@link Skeleton} is fitted to. The last digits of the gradients show which curves the skeleton
+ * Makes up the rows that a {@link ResidualSkeleton} is fitted to. The last digits of the gradients show which curves the skeleton
  * spans, so none may be a real row's. A made-up row's scores are the mean of a sample's, plus a random mixture of all the
  * sample's deviations, each scaled to the same length so that no outlier stands out.
  */
 final class MadeUpRows {
     private static final int SAMPLE = 4 * ROWS;
-    private static final int EXAMPLES = Integer.getInteger("examples", 192);
+    private static final int EXAMPLES = 192;
 
     /** Real rows have heavier tails than a mixture, so the examples spread up to so many times as far as the median row. */
-    private static final double WIDEST = Integer.getInteger("widest", 25) / 10.0;
+    private static final double WIDEST = 1.6;
 
     private final int points;
     private final int stride;
