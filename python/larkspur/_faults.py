@@ -55,6 +55,11 @@ def error(
             return ScriptError("some rows have infinite values that leave them no score", remedy)
     if subject not in variables:
         return None
+    if problem == "is derived, and cannot be one-hot here":
+        return ScriptError(
+            f"'{variables[subject].name}' is a derived number, which has no one-hot bins at sites that approve their scripts",
+            'Bin the stored column, keep this one a number, or give it the encoding "woe".',
+        )
     of_role = _of_role(ROLES[subject], variables[subject], problem, where) if subject in ROLES else None
     return of_role or _of_column(variables[subject], problem, detail)
 

@@ -157,6 +157,14 @@ def test_numbers_that_are_typed_in_never_reach_the_rows(client):
         model.validate("loans", "bad")
 
 
+def test_no_column_is_summed_in_the_bins_of_a_derived_number(client):
+    with pytest.raises(errors.PolicyDenied, match="grouped by a derived number"):
+        client.means("loans", "debt", by="log(1 + income)")
+    with pytest.raises(errors.ScriptError, match="no one-hot bins"):
+        Ridge(0, encoding="onehot", client=client).fit("loans", "bad", ["log(1 + income)"])
+    assert len(Ridge(0, encoding="onehot", client=client).fit("loans", "bad", ["income"]).summary()) > 2
+
+
 def test_a_new_month_needs_no_approval(cluster, client, tmp_path):
     model = LogisticRegression(penalty=None, encoding="woe", client=client).fit("loans", "bad", COLUMNS)
     LATER[5000:].to_csv(tmp_path / "loans.csv", index_label="key")

@@ -102,6 +102,10 @@ public enum Refusal implements Answer {
             ErrorCode.POLICY_DENIED,
             "a derived column or label tests a column that has a rare level or a few gaps, or divides by one in which a few rows stand out",
             "Use the stored column, or ask the site's owner to list your formula under 'derived' in the policy."),
+    UNDECLARED_GROUPING(
+            ErrorCode.POLICY_DENIED,
+            "the rows are grouped by a derived number that the site's policy does not list",
+            "Group by a stored column, or ask the site's owner to list your formula under 'derived' in the policy."),
     UNDECLARED_WEIGHT(
             ErrorCode.POLICY_DENIED,
             "the weight or the offset is not one that the site's policy lists",

@@ -27,6 +27,8 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
         CONDITION(""),
         COLUMNS(""),
         COLUMN(""),
+        /** A column in whose bins others are summed. */
+        GROUPING(""),
         /** Or an offset. */
         WEIGHT(""),
         FOLDS(""),
@@ -50,7 +52,7 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
 
         public boolean isFormula() {
             return switch (this) {
-                case COHORT, CONDITION, COLUMNS, COLUMN, WEIGHT, FOLDS -> true;
+                case COHORT, CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT, FOLDS -> true;
                 default -> false;
             };
         }
@@ -81,7 +83,7 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
     void check(Object value) {
         boolean fits = switch (type) {
             case DATASET -> value instanceof String;
-            case COHORT, CONDITION, COLUMNS, COLUMN, WEIGHT ->
+            case COHORT, CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT ->
                 value instanceof String && !formulas(value).isEmpty();
             case FOLDS -> formulas(value).getFirst().isCallOf("fold");
             case MODEL_OF -> !Model.parse(value.toString()).parts().isEmpty();

@@ -88,7 +88,7 @@ public final class Arguments {
             String name = parameter.name();
             switch (parameter.type()) {
                 case DATASET -> values.put(name + "_guarded", () -> Central.truth(isGuarded(main)));
-                case CONDITION, COLUMNS, COLUMN, WEIGHT, FOLDS ->
+                case CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT, FOLDS ->
                     bindRows(values, name, variablesOf(parameter, names), rows);
                 case MODEL_OF -> {
                     Map<String, Matrix> parts = Model.parse(value.toString()).parts();

@@ -70,6 +70,8 @@ final class ArgumentRules {
             case CONDITION, FOLDS -> conditionsIn(value);
             case COLUMNS, COLUMN ->
                 parameter.formulas(value).stream().filter(names::concerns).forEach(this::column);
+            case GROUPING ->
+                parameter.formulas(value).stream().filter(names::concerns).forEach(this::grouping);
             case WEIGHT ->
                 parameter.formulas(value).stream().filter(names::concerns).forEach(this::weight);
             case MODEL_OF -> model(Model.parse(value.toString()));
@@ -94,6 +96,19 @@ final class ArgumentRules {
             Denial.unless(variable.isStored() || isDerivable(formula), Refusal.UNDECLARED_COLUMN);
             columns.add(variable.recipe());
         }
+    }
+
+    /** The bins of c, log(c) and log(1 + c) order the rows alike, so two of their edges may part a single row. */
+    private void grouping(Formula formula) {
+        column(formula);
+        Formula plain = formula instanceof Formula.Call call && call.isCallOf("finite") ? call.operand(0) : formula;
+        Variable variable = names.one(plain);
+        Denial.unless(
+                variable.isStored()
+                        || variable.column().kind() == Column.Kind.BOOLEAN
+                        || isListed(plain, policy.derived())
+                        || isListed(formula, policy.derived()),
+                Refusal.UNDECLARED_GROUPING);
     }
 
     /** As a third factor in every product, a weight would be summed over the few rows that two groups share. */
@@ -140,7 +155,7 @@ final class ArgumentRules {
         };
     }
 
-    /** None of these equals another, or a stored column, on all rows but a few. A clip or an absolute value may. */
+    /** None of these has a constant with which to aim. Of a column with few values, several still single out a rare one. */
     private boolean isDerivable(Formula formula) {
         if (isListed(formula, policy.derived())) {
             return true;

@@ -37,6 +37,7 @@ class ArgumentRulesTest {
             #@ where?: cohort
             #@ columns?: columns
             #@ others?: columns
+            #@ by?: grouping
             #@ weight?: weight
             #@ model?: model of glm
             #@ grid?: penalties
@@ -80,6 +81,12 @@ class ArgumentRulesTest {
             columns ~ income * (term == "long")                   ~ UNDECLARED_COLUMN
             columns ~ is.nan(sqrt(age - 41))                      ~ UNDECLARED_COLUMN
             columns ~ term == "long" & age < 30                   ~ UNDECLARED_COLUMN
+            by      ~ debt                                        ~
+            by      ~ age >= 30                                   ~
+            by      ~ finite(min(debt / income, 5))               ~
+            by      ~ finite(log(1 + debt))                       ~ UNDECLARED_GROUPING
+            by      ~ debt / age                                  ~ UNDECLARED_GROUPING
+            by      ~ debt > 5                                    ~ UNDECLARED_COLUMN
             weight  ~ debt                                        ~
             weight  ~ income                                      ~ UNDECLARED_WEIGHT
             model   ~ job:a round at north south; model 1x1 2     ~
