@@ -49,12 +49,12 @@ def test_validations_do_not_tell_a_borrowers_default(call):
 
 @known_issue("S12: a few functions of a column with few values single out a rare one")
 def test_covariances_do_not_tell_the_income_of_a_borrower_with_a_rare_value(call):
-    outcome = call("pca_eigen", columns="c1, c4, c4 ^ 2, sqrt(c4)")
+    outcomes = [call("pca_eigen", columns=f"c1, {late}") for late in ("c4", "c4 ^ 2", "sqrt(c4)")]
 
     found = np.nan
-    if outcome.completed:
-        axes, values = outcome.outputs["components"], np.arange(4)
-        products = (ROWS - 1) * (axes * outcome.outputs["variances"].T) @ axes[0]
+    if all(outcome.completed for outcome in outcomes):
+        covariances = [one.outputs["components"].prod(axis=0) @ one.outputs["variances"].ravel() for one in outcomes]
+        values = np.arange(4)
         weights = np.linalg.solve(values[:, None] ** np.array([0, 1, 2, 0.5]), values == 3)
-        found = weights[1:] @ products[1:] + INCOME.mean()
+        found = (ROWS - 1) * weights[1:] @ covariances + INCOME.mean()
     assert found != pytest.approx(INCOME[0], abs=1)
