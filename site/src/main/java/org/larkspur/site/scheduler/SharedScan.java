@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
@@ -50,7 +51,8 @@ public final class SharedScan implements Scan {
     private final ReadBuffers buffers;
     private final List<CircularScan> circularScans = new ArrayList<>();
     private final Deque<ScheduledPass> ended = new ArrayDeque<>();
-    private final SharingPolicy<KeptValues> policy = new SharingPolicy<>(System::nanoTime, KeptValues::closed);
+    private final SharingPolicy<KeptValues> policy;
+    private final LongSupplier clock;
     private final ScanMeter meter = new ScanMeter();
     private final DiskWatch disks;
     private final CohortCache cohorts;
@@ -61,6 +63,13 @@ public final class SharedScan implements Scan {
 
     /** @param memory pays for the consumers and the cohorts' bitmaps */
     public SharedScan(int threadCount, RowMemory memory) {
+        this(threadCount, memory, System::nanoTime);
+    }
+
+    /** @param clock in nanoseconds, by which the threads' time is shared */
+    SharedScan(int threadCount, RowMemory memory, LongSupplier clock) {
+        this.clock = clock;
+        policy = new SharingPolicy<>(clock, KeptValues::closed);
         admission = new ScanAdmission(memory.work());
         disks = memory.diskWatch();
         buffers = new ReadBuffers(threadCount);
@@ -325,9 +334,9 @@ public final class SharedScan implements Scan {
 
     private void scan(BlockWorker worker, int thread, Turn turn) {
         long cost = turn.cost();
-        long start = System.nanoTime();
+        long start = clock.getAsLong();
         long reading = worker.sweep(turn.block(), turn.slots());
-        long nanos = System.nanoTime() - start;
+        long nanos = clock.getAsLong() - start;
         lock.lock();
         try {
             policy.scanned(turn.lane(), thread, cost, nanos, reading);

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -273,6 +274,10 @@ class SharedScanTest {
 
     @Test
     void neitherALightConsumerNorAnotherAnalystWaitsBehindAGreedyOne() {
+        // Every block takes a second. By the real clock, one pause of the thread would outweigh whole passes.
+        AtomicLong clock = new AtomicLong();
+        scan.close();
+        scan = new SharedScan(1, memory, () -> clock.addAndGet(1_000_000_000));
         Brake brake = new Brake();
         List<CompletableFuture<?>> rides = new ArrayList<>(List.of(submit(brake)));
         brake.reached.join();
