@@ -90,7 +90,7 @@ public record JobRow(Job job, Map<Document, List<Piece>> documents, long endedOn
                 .plus(Document.REPORT, Piece.of(new byte[0]));
     }
 
-    private boolean wasGivenUp() {
+    public boolean wasGivenUp() {
         return pieces(Document.REPORT).stream().anyMatch(piece -> piece.length() == 0);
     }
 

@@ -1,8 +1,12 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -13,7 +17,15 @@ import org.larkspur.protocol.disk.Durable;
 public final class LedgerDatabase {
     public static final String FILE = "ledger.db";
 
-    /** An index that says "there is none" cannot be checked against a hash, so each of those has a twin. */
+    /** Places in SQLite's header. A count of 0 makes it go by the file's length. */
+    private static final int PAGE_SIZE_AT = 16;
+
+    private static final int PAGE_COUNT_AT = 28;
+
+    /**
+     * An index that says "there is none" cannot be checked against a hash, so each of those has a twin. The tables come
+     * before the indexes, as in a {@link #copy}, so that each begins on the same page in every ledger.
+     */
     private static final String SCHEMA = """
             PRAGMA auto_vacuum = INCREMENTAL;
             BEGIN;
@@ -22,14 +34,14 @@ public final class LedgerDatabase {
             CREATE TABLE site_values (key TEXT PRIMARY KEY, json BLOB, hash INTEGER);
             CREATE TABLE jobs (number INTEGER PRIMARY KEY, id TEXT, analyst TEXT, request_id TEXT,
                 accepted_at INTEGER, ended_at INTEGER, ended_on_clock INTEGER, json BLOB, hash INTEGER);
+            CREATE TABLE pieces (job INTEGER, document TEXT, position INTEGER, file TEXT, bytes BLOB,
+                PRIMARY KEY (job, document, position));
             CREATE INDEX by_id ON jobs (id);
             CREATE INDEX by_id_twin ON jobs (id);
             CREATE INDEX by_request ON jobs (analyst, request_id) WHERE request_id IS NOT NULL;
             CREATE INDEX by_request_twin ON jobs (analyst, request_id) WHERE request_id IS NOT NULL;
             CREATE INDEX by_analyst ON jobs (analyst, accepted_at);
             CREATE INDEX by_end ON jobs (ended_on_clock, ended_at);
-            CREATE TABLE pieces (job INTEGER, document TEXT, position INTEGER, file TEXT, bytes BLOB,
-                PRIMARY KEY (job, document, position));
             CREATE INDEX by_file ON pieces (file) WHERE file IS NOT NULL;
             CREATE INDEX by_file_twin ON pieces (file) WHERE file IS NOT NULL;
             """;
@@ -73,6 +85,21 @@ public final class LedgerDatabase {
             database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
         }
         check(to, wanted);
+    }
+
+    /**
+     * Copies a damaged file that nobody writes to, and gives the copy a new ledger's first page. Nothing can be read
+     * without that page, and it holds only the schema. The copy is fit only for reading.
+     */
+    static void copyWithSoundSchema(Path damaged, Path to) throws IOException {
+        ByteBuffer page = ByteBuffer.wrap(Files.readAllBytes(create(to)));
+        page.limit(page.getShort(PAGE_SIZE_AT)).putInt(PAGE_COUNT_AT, 0);
+        for (String part : List.of("", "-wal")) {
+            if (Files.exists(Path.of(damaged + part))) {
+                Files.copy(Path.of(damaged + part), Path.of(to + part), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        Files.write(to, Arrays.copyOf(page.array(), page.limit()), StandardOpenOption.WRITE);
     }
 
     /** Reads every page, and proves that the indexes match the rows, and that the rows are all those that were written. */

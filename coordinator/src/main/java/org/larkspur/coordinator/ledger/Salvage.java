@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,20 +44,52 @@ final class Salvage {
         boolean hasAllRows = true;
         // A log that has never been cut needs no database.
         if (!reaches(last, continuing(last, segments), promised)) {
-            TermIndex endOfLog = segments.stream()
-                    .filter(segment -> !segment.entries().isEmpty())
-                    .map(LogSegment::last)
-                    .reduce(last, (_, later) -> later);
-            hasAllRows = copyRows(from.database(), to.database(), endOfLog);
+            hasAllRows = copyRows(from.database(), to.database());
             last = LedgerDatabase.lastEntryIn(to.database());
         }
         List<LogSegment> continuing = continuing(last, segments);
+        if (!hasAllRows || !reaches(last, continuing, promised)) {
+            applySoundEntries(segments, to.database());
+            return false;
+        }
         for (LogSegment segment : continuing) {
             Durable.copy(
                     segment.file(),
                     Durable.createFolder(to.log()).resolve(segment.file().getFileName()));
         }
-        return hasAllRows && reaches(last, continuing, promised);
+        return true;
+    }
+
+    /** On either side of any damage. If the rows no longer say which entry they reach, that is the whole log. */
+    private static void applySoundEntries(List<LogSegment> segments, Path database) throws IOException {
+        try (JobTable table = new JobTable(database)) {
+            LogGaps gaps = new LogGaps(table, table.lastEntry());
+            if (gaps.last().getIndex() < 0) {
+                gaps.note();
+            }
+            for (LogSegment segment : segments) {
+                for (LogEntryProto logged : LogSegment.soundEntriesIn(segment.file())) {
+                    if (logged.getIndex() > gaps.last().getIndex()) {
+                        apply(logged, gaps, table);
+                    }
+                }
+            }
+            table.commit(gaps.last());
+            table.flush();
+        }
+    }
+
+    private static void apply(LogEntryProto logged, LogGaps gaps, JobTable table) throws IOException {
+        gaps.reach(logged);
+        if (logged.hasStateMachineLogEntry()) {
+            LedgerEntry entry =
+                    LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData());
+            gaps.enter(entry.term());
+            // Time that was counted twice would forget jobs early.
+            if (!(entry.command() instanceof Command.Age) && gaps.admits(entry.term(), entry.command())) {
+                table.apply(entry);
+            }
+        }
     }
 
     private static boolean reaches(TermIndex snapshot, List<LogSegment> continuing, Optional<Position> promised) {
@@ -73,27 +107,27 @@ final class Salvage {
         }
     }
 
-    /**
-     * @param endOfLog taken for the last entry that the file holds, if it no longer says
-     * @return whether nothing was lost, as when only an index was hit
-     */
-    private static boolean copyRows(Path from, Path to, TermIndex endOfLog) throws IOException {
+    /** @return whether nothing was lost, as when only an index was hit */
+    private static boolean copyRows(Path from, Path to) throws IOException {
+        Path readable = to.resolveSibling("readable").resolve(LedgerDatabase.FILE);
         try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
-            table.commit(endOfLog);
             if (Files.notExists(from)) {
                 return false;
             }
-            try (Database database = Database.toRead(from)) {
+            LedgerDatabase.copyWithSoundSchema(from, readable);
+            try (Database database = Database.toRead(readable)) {
                 // Without this SQLite reads nothing of a file that has lost its last pages.
                 database.script("PRAGMA writable_schema = ON");
-                return new Salvage(database).copyTo(table, endOfLog);
+                return new Salvage(database).copyTo(table);
             } catch (DamagedLedger unreadable) {
                 return false;
             }
+        } finally {
+            FileUtils.deleteFully(readable.getParent());
         }
     }
 
-    private boolean copyTo(JobTable table, TermIndex endOfLog) throws IOException {
+    private boolean copyTo(JobTable table) throws IOException {
         Optional<Head> head = head();
         forEachSoundRow("jobs", (number, hashed) -> {
             JobRow row = hashed.as(JobRow.class);
@@ -106,7 +140,7 @@ final class Salvage {
             values.put(put.key(), put.value());
         });
         table.resumeFrom(head.map(Head::term).orElse(0L), head.map(Head::clock).orElse(latestEnd), values);
-        table.commit(head.map(Head::lastEntry).orElse(endOfLog));
+        table.commit(head.map(Head::lastEntry).orElse(TermIndex.INITIAL_VALUE));
         table.flush();
         return head.isPresent()
                 && head.get().hash() == table.hash()

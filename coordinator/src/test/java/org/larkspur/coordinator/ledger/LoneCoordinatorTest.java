@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -214,7 +215,7 @@ class LoneCoordinatorTest {
             synchronized (node.ledger.mark()) {
                 markBefore = Files.readAllBytes(mark);
             }
-            String torn = completeOnlyInADamagedLog(node);
+            String torn = completeOnlyInADamagedLog(node, () -> {});
             Files.write(mark, markBefore);
 
             restart(cluster);
@@ -226,14 +227,16 @@ class LoneCoordinatorTest {
     }
 
     /** As after a loss of power, which costs the database its last commits. The entry that ends the job is damaged. */
-    private String completeOnlyInADamagedLog(Node node) throws IOException {
+    private String completeOnlyInADamagedLog(Node node, Runnable afterIt) throws IOException {
         Path database = LedgerFolder.in(node.stateDir).database();
         LedgerDatabase.copy(database, folder.resolve("earlier"), () -> true);
         String id = node.ada().complete(2, 1000);
+        Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
+        int itsEnd = Files.readString(log, ISO_8859_1).lastIndexOf("Complete");
+        afterIt.run();
         node.stop();
         Files.move(folder.resolve("earlier"), database, StandardCopyOption.REPLACE_EXISTING);
-        Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
-        Folders.flipByte(log, Files.readString(log, ISO_8859_1).lastIndexOf("Complete"));
+        Folders.flipByte(log, itsEnd);
         return id;
     }
 
@@ -242,7 +245,10 @@ class LoneCoordinatorTest {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String before = node.ada().complete(1, 1);
-            String hit = completeOnlyInADamagedLog(node);
+            AtomicReference<JsonNode> asAcknowledged = new AtomicReference<>();
+            String hit = completeOnlyInADamagedLog(
+                    node, () -> asAcknowledged.set(node.ada().job(node.ada().complete(3, 1))));
+            String after = asAcknowledged.get().get("id").asText();
             Path log = Folders.named(node.stateDir, "log_inprogress").getFirst();
             byte[] damaged = Files.readAllBytes(log);
 
@@ -256,6 +262,8 @@ class LoneCoordinatorTest {
             restart(cluster);
             node.ada().assertDrawn(before, 1, 1);
             node.ada().assertDrawn(hit, 2, 1000);
+            node.ada().assertDrawn(after, 3, 1);
+            assertThat(node.ada().job(after)).isEqualTo(asAcknowledged.get());
             assertThat(node.stateDir.resolve("accept-loss")).doesNotExist();
             assertThat(Folders.named(node.stateDir.resolve("damaged-1"), "log_inprogress")
                             .getFirst())
@@ -324,6 +332,21 @@ class LoneCoordinatorTest {
             }
             restart(cluster);
             node.ada().assertDrawn(id, 1, 3000);
+        }
+    }
+
+    @Test
+    void noResultIsLostWithTheDatabasesHeaderAfterTheLogWasCut() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 10);
+            CatchUpTest.cutTheLog(cluster, node);
+            node.stop();
+            Folders.flipByte(LedgerFolder.in(node.stateDir).database(), 1);
+
+            restart(cluster);
+
+            node.ada().assertDrawn(id, 1, 10);
         }
     }
 

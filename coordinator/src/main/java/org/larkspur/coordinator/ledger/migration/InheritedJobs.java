@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * Offers the jobs that this coordinator held before its {@link Migration} to every coordinator, itself included. Those that
  * any of them lacks go through the log. The copy is deleted once all have said that they lack nothing.
  *
- * <p>A job that had not ended may never have been accepted, and must not run. Where it is unknown, it comes back as failed.
+ * <p>A job that had not ended may never have been accepted, and must not run. Where it is unknown, it comes back as failed,
+ * but only once every coordinator has given the results that it holds, since an ended job must never change.
  */
 public final class InheritedJobs implements Closeable {
     static final String PREFIX = "inherited-";
@@ -42,7 +43,8 @@ public final class InheritedJobs implements Closeable {
     private static final int ROWS_IN_AN_OFFER = 200;
 
     /**
-     * Asks which of the rows are wanted, or else for an entry to be committed.
+     * Asks which of the rows are wanted, or for an entry to be committed. With neither, it fails unless the
+     * coordinator has given all its results.
      *
      * @param applied an entry that the asker has applied; a coordinator that lags would want jobs that are on their way to it
      * @param entry in base64
@@ -59,6 +61,9 @@ public final class InheritedJobs implements Closeable {
     private final Map<String, String> troubles = new HashMap<>();
     private final PeriodicTask rounds;
     private int given;
+    private volatile boolean resultsGiven;
+    private boolean allResultsGiven;
+    private boolean failuresWait;
 
     /** Fixed for a whole round, since under load a follower is always a little behind the latest. */
     private TermIndex appliedLastRound = TermIndex.INITIAL_VALUE;
@@ -70,6 +75,7 @@ public final class InheritedJobs implements Closeable {
         FileUtils.deleteFully(discarded());
         folders = new ArrayList<>(LedgerFolder.list(config.stateDir(), PREFIX));
         imports.setPending(!folders.isEmpty());
+        resultsGiven = folders.isEmpty();
         imports.serve(this::answer);
         rounds = new PeriodicTask("ledger-inherit", BETWEEN_ROUNDS, this::offerToAll);
     }
@@ -91,6 +97,10 @@ public final class InheritedJobs implements Closeable {
                         satisfied.add(coordinator);
                     }
                 }
+                if (satisfied.containsAll(config.members())) {
+                    resultsGiven = true;
+                    releaseFailures();
+                }
                 while (!folders.isEmpty() && satisfied.containsAll(config.members())) {
                     // Renamed first, so that a crash leaves no half of it.
                     Durable.move(folders.getLast(), discarded());
@@ -109,6 +119,17 @@ public final class InheritedJobs implements Closeable {
         imports.setPending(!folders.isEmpty());
         if (!folders.isEmpty()) {
             appliedLastRound = imports.table().lastEntry();
+        }
+    }
+
+    private void releaseFailures() throws IOException, InterruptedException {
+        if (failuresWait) {
+            for (String coordinator : config.members()) {
+                call(coordinator, new Request(0, null, null));
+            }
+            allResultsGiven = true;
+            failuresWait = false;
+            satisfied.clear();
         }
     }
 
@@ -151,9 +172,13 @@ public final class InheritedJobs implements Closeable {
     private void offer(List<Offer> offers, String coordinator) throws IOException, InterruptedException {
         List<JobRow> rows = offers.stream().map(Offer::row).toList();
         for (int wanted : call(coordinator, new Request(appliedLastRound.getIndex(), rows, null))) {
-            given++;
-            satisfied.clear();
-            give(offers.get(wanted));
+            if (rows.get(wanted).wasGivenUp() && !allResultsGiven) {
+                failuresWait = true;
+            } else {
+                given++;
+                satisfied.clear();
+                give(offers.get(wanted));
+            }
         }
     }
 
@@ -185,6 +210,12 @@ public final class InheritedJobs implements Closeable {
 
     /** The positions of the rows that this ledger would gain from. */
     private List<Integer> wanted(Request request) throws IOException {
+        if (request.rows() == null) {
+            if (!resultsGiven) {
+                throw new IOException("this coordinator has yet to give its results");
+            }
+            return List.of();
+        }
         if (imports.table().lastEntry().getIndex() < request.applied()) {
 
             throw new IOException("this coordinator is behind the one that asks");

@@ -6,17 +6,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.SortedMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.Document;
@@ -24,7 +21,7 @@ import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.JobRow;
 import org.larkspur.coordinator.ledger.JobTable;
 import org.larkspur.coordinator.ledger.LedgerEntry;
-import org.larkspur.coordinator.ledger.LogSegment;
+import org.larkspur.coordinator.ledger.LogGaps;
 import org.larkspur.coordinator.ledger.ResultFiles;
 
 /** Applies entries of formats 1 to 3 to a table, and gives for each the present entry that has the same effect. */
@@ -47,13 +44,8 @@ final class Replay {
     private final ResultFiles files;
     private final Map<JobId, LooseJob> partial = new HashMap<>();
     private final SequencedMap<JobId, Ended> ended = new LinkedHashMap<>();
-
-    /** Starting an attempt drops the job's outputs, and so does resuming it. */
-    private final Set<AttemptId> begunSinceGap = new HashSet<>();
-
+    private final LogGaps gaps;
     private long endedBytes;
-    private TermIndex last;
-    private boolean pastGap;
 
     /** Fills an empty table from the snapshot. */
     Replay(PackedSnapshot snapshot, JobTable table, ResultFiles files) throws IOException {
@@ -69,35 +61,27 @@ final class Replay {
                 partial.put(row.job().id(), job);
             }
         }
-        last = snapshot.lastEntry();
-        table.commit(last);
+        gaps = new LogGaps(table, snapshot.lastEntry());
+        table.commit(gaps.last());
     }
 
     TermIndex last() {
-        return last;
+        return gaps.last();
     }
 
-    /** Whether an entry was missing. A job that was running there may lack a piece, so it is left to run again. */
     boolean hasGap() {
-        return pastGap;
+        return gaps.any();
     }
 
     /** @param logged must come after {@link #last} */
     LogEntryProto apply(LogEntryProto logged) throws IOException {
-        if (logged.getIndex() > last.getIndex() + 1 || !LogSegment.hasTermAfter(last, logged)) {
-            pastGap = true;
-            begunSinceGap.clear();
-        }
-        last = TermIndex.valueOf(logged);
+        gaps.reach(logged);
         if (!logged.hasStateMachineLogEntry()) {
             return logged;
         }
         ByteBuffer in = logged.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
         Header header = LedgerEntry.readHeader(in, Header.class);
-        if (pastGap && header.term() > table.term()) {
-            // The entry that opened its leader term is among the missing.
-            table.apply(new LedgerEntry(0, new Command.Inaugurate(header.term()), Map.of()));
-        }
+        gaps.enter(header.term());
         LedgerEntry entry = translate(header, LedgerEntry.readAttachments(in, header.lengths()))
                 .orElse(new LedgerEntry(header.term(), new Command.Confirm(), Map.of()));
         table.apply(entry);
@@ -123,26 +107,10 @@ final class Replay {
                         Map.of()));
             default -> {
                 Command command = LedgerEntry.JSON.treeToValue(json, Command.class);
-                yield header.term() == table.term() && mayLackAPiece(command)
+                yield !gaps.admits(header.term(), command)
                         ? Optional.empty()
                         : Optional.of(files.detach(new LedgerEntry(header.term(), command, attachments)));
             }
-        };
-    }
-
-    private boolean mayLackAPiece(Command command) {
-        return switch (command) {
-            case Command.Extend extend -> pastGap && !begunSinceGap.contains(extend.attempt());
-            case Command.Complete complete -> pastGap && !begunSinceGap.contains(complete.attempt());
-            case Command.Start start -> {
-                begunSinceGap.add(start.attempt());
-                yield false;
-            }
-            case Command.Resume resume -> {
-                begunSinceGap.add(resume.attempt());
-                yield false;
-            }
-            default -> false;
         };
     }
 
@@ -187,7 +155,7 @@ final class Replay {
             case Command.Fail fail -> table.row(fail.job());
             default -> Optional.empty();
         };
-        if (table.clock() > 0 || pastGap || row.isEmpty() || !noteEnd(row.get())) {
+        if (table.clock() > 0 || gaps.any() || row.isEmpty() || !noteEnd(row.get())) {
             return applied;
         }
         List<JobId> displaced = new ArrayList<>();

@@ -27,6 +27,8 @@ import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.Document;
 import org.larkspur.coordinator.ledger.Folders;
 import org.larkspur.coordinator.ledger.Job;
+import org.larkspur.coordinator.ledger.JobTable;
+import org.larkspur.coordinator.ledger.LedgerEntry;
 import org.larkspur.coordinator.ledger.LedgerFiles;
 import org.larkspur.coordinator.ledger.LedgerFolder;
 import org.larkspur.coordinator.ledger.Retention;
@@ -85,6 +87,55 @@ class MigrationTest {
             await().until(() -> Folders.named(folder, InheritedJobs.PREFIX).isEmpty());
             for (Node node : cluster.nodes) {
                 assertResults(node, "a");
+            }
+        }
+    }
+
+    @Test
+    void anInheritedResultThatCannotBeReadJustNowIsKeptAndItsJobIsNotFailedMeanwhile() throws IOException {
+        try (Coordinators cluster = emptied(3)) {
+            Node holder = cluster.nodes.getFirst();
+            new OldLedger().withResults("a").writeTo(ledgerOf(holder));
+            Files.createFile(ledgerOf(holder).root().resolve("outvoted"));
+            for (Node node : cluster.others(holder)) {
+                new OldLedger().writeTo(ledgerOf(node));
+            }
+            old.accept("a", "a");
+            old.writeTo(new LedgerFolder(cluster.nodes.getLast().stateDir.resolve("kept-jobs-1")));
+            Migration.run(holder.config);
+            Path inherited =
+                    LedgerFolder.list(holder.stateDir, InheritedJobs.PREFIX).getFirst();
+            Path away = Files.move(new LedgerFolder(inherited).files(), folder.resolve("away"));
+            Folders.empty(ledgerOf(holder).files());
+
+            start(cluster);
+            await().during(Duration.ofSeconds(4))
+                    .until(() -> cluster.nodes.stream()
+                            .allMatch(node -> node.ledger.job(new JobId("a")).isEmpty()));
+            assertThat(inherited).exists();
+            Files.move(away, new LedgerFolder(inherited).files());
+
+            await().atMost(Coordinators.PATIENCE)
+                    .until(() -> Folders.named(folder, InheritedJobs.PREFIX).isEmpty());
+            for (Node node : cluster.nodes) {
+                assertResults(node, "a");
+            }
+        }
+    }
+
+    @Test
+    void aSnapshotFromBeforeTheLedgerHadAClockKeepsItsJobsForTheWholeTime() throws IOException {
+        try (Coordinators cluster = emptied(1)) {
+            Node node = cluster.nodes.getFirst();
+            old.withResults("a").writeTo(ledgerOf(node));
+            Migration.run(node.config);
+
+            long kept = Duration.ofDays(30).toMillis();
+            try (JobTable table = new JobTable(ledgerOf(node).database())) {
+                table.apply(new LedgerEntry(table.term(), new Command.Age(kept, kept, 9), Map.of()));
+                assertThat(table.row(new JobId("a"))).isPresent();
+                table.apply(new LedgerEntry(table.term(), new Command.Age(1, kept, 9), Map.of()));
+                assertThat(table.row(new JobId("a"))).isEmpty();
             }
         }
     }
