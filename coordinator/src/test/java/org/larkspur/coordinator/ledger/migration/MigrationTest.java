@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -109,7 +110,9 @@ class MigrationTest {
             Folders.empty(ledgerOf(holder).files());
 
             start(cluster);
-            await().during(Duration.ofSeconds(4))
+            await().atMost(Coordinators.PATIENCE)
+                    .during(Duration.ofSeconds(4))
+                    .ignoreException(UncheckedIOException.class) // A snapshot is replacing the database.
                     .until(() -> cluster.nodes.stream()
                             .allMatch(node -> node.ledger.job(new JobId("a")).isEmpty()));
             assertThat(inherited).exists();
