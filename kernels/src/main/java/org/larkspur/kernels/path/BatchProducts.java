@@ -32,18 +32,16 @@ final class BatchProducts {
     }
 
     /**
-     * Sets {@code out[k * ROWS + i]} to the product of row i of {@code x} with row k of {@code w}, over their first {@code
-     * width} columns. Up to three more rows of {@code x} are taken than are asked for.
+     * Sets {@code out[at + k * ROWS + i]} to the product of row i of {@code x}, for the four from {@code first} on, with row k
+     * of {@code w}, over their first {@code width} columns.
      */
-    static void dots(double[] x, int rows, double[] w, int points, int stride, int width, double[] out) {
-        for (int row = 0; row < rows; row += HEIGHT) {
-            int point = 0;
-            for (; point + SEVERAL <= points; point += SEVERAL) {
-                dotsOfSeveral(x, row * stride, w, point * stride, stride, width, out, point * ROWS + row);
-            }
-            for (; point < points; point++) {
-                dotsOfOne(x, row * stride, w, point * stride, stride, width, out, point * ROWS + row);
-            }
+    static void dots(double[] x, int first, double[] w, int stride, int width, double[] out, int at) {
+        int point = 0;
+        for (; (point + SEVERAL) * stride <= w.length; point += SEVERAL) {
+            dotsOfSeveral(x, first, w, point * stride, stride, width, out, at + point * ROWS);
+        }
+        for (; point * stride < w.length; point++) {
+            dotsOfOne(x, first, w, point * stride, stride, width, out, at + point * ROWS);
         }
     }
 
@@ -140,8 +138,18 @@ final class BatchProducts {
         out[at + 3] = s03.reduceLanes(VectorOperators.ADD);
     }
 
-    private static void addFour(
-            double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
+    /** Adds the products of four rows of {@code x} with one block of vectors, which lie side by side from {@code first} on. */
+    static void addScores(double[] x, int from, int stride, int width, double[] vectors, int first, double[] block) {
+        addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0);
+    }
+
+    private static void addFour(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
+        addBlock(a, from, ROWS, depth, b, first, stride, c, at);
+    }
+
+    /** A site has this inlined, because each caller fixes one of the two strides. With neither fixed it lacks registers. */
+    private static void addBlock(
+            double[] a, int from, int apart, int depth, double[] b, int first, int stride, double[] c, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero;
         DoubleVector s10 = zero, s11 = zero, s12 = zero;
@@ -149,9 +157,9 @@ final class BatchProducts {
         DoubleVector s30 = zero, s31 = zero, s32 = zero;
         for (int k = from, row = first; k < from + depth; k++, row += stride) {
             DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
-            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[k + ROWS]);
-            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[k + 2 * ROWS]);
-            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[k + 3 * ROWS]);
+            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[k + apart]);
+            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[k + 2 * apart]);
+            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[k + 3 * apart]);
             DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
             s00 = a0.fma(b0, s00);
             s10 = a1.fma(b0, s10);

@@ -29,6 +29,7 @@ public final class PathBatch {
     private final double[] label = new double[ROWS];
     private final double[] offset = new double[ROWS];
     private final double[] logarithms = new double[ROWS];
+    private final double[] block = new double[BatchProducts.HEIGHT * BatchProducts.WIDTH];
 
     /** The scores, and then the losses without their weights. */
     final double[] losses;
@@ -47,19 +48,12 @@ public final class PathBatch {
     /** A path's points as the products read them. All the batches of a pass share one. */
     public static final class Points {
         private final PathShape shape;
-        private final double[] basis;
+        private final Basis basis;
         private final Optional<Factor> mixing;
 
         public Points(PathShape shape) {
             this.shape = shape;
-            int stride = shape.stride();
-            Matrix given = shape.points().basis();
-            basis = new double[given.cols() * stride];
-            for (int col = 0; col < given.rows(); col++) {
-                for (int k = 0; k < given.cols(); k++) {
-                    basis[k * stride + shape.places()[col]] = given.get(col, k);
-                }
-            }
+            basis = new Basis(shape);
             mixing = shape.points().mixing().map(Matrix::transpose).map(Factor::new);
         }
 
@@ -67,7 +61,7 @@ public final class PathBatch {
             long mixing = shape.points().mixing().isPresent()
                     ? (long) (shape.rank() + ROWS) * BatchProducts.paddedHeight(shape.count())
                     : 0;
-            return Double.BYTES * ((long) shape.rank() * shape.stride() + mixing);
+            return Basis.bytes(shape) + Double.BYTES * mixing;
         }
     }
 
@@ -118,7 +112,7 @@ public final class PathBatch {
     /** Computes the scores and probabilities, and returns whether every row meets the path's terms. */
     public boolean predict() {
         int cells = shape.count() * ROWS;
-        BatchProducts.dots(design, rows, points.basis, shape.rank(), stride, shape.width(), reduced);
+        points.basis.times(design, rows, block, reduced);
         if (rows < ROWS) {
             blankUnusedRows();
         }
