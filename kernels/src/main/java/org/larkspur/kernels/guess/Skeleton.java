@@ -15,9 +15,14 @@ public record Skeleton(Matrix basis, Matrix mixing) {
     /** No tolerance is tighter: a smaller miss has no direction to speak of. */
     private static final double ROUNDING = 0x1p-51;
 
+    private static final int SHORTEST_HALVED = 48;
+
     /**
      * Adds the direction of the point that is missed most, until none is missed by more than {@code tolerance} times the
      * path's largest norm. A point of zeros stays exactly zero, and a path of zeros has rank 0.
+     *
+     * <p>The later half of the path is served first, then the later half of the rest, and so on. Late points need few
+     * directions, and their columns of the mixing then end in zeros, which a site skips.
      *
      * @param path T x d, finite
      */
@@ -35,19 +40,23 @@ public record Skeleton(Matrix basis, Matrix mixing) {
         double allowed = Math.max(tolerance, ROUNDING) * Vectors.largestNorm(missed);
         List<double[]> directions = new ArrayList<>();
         List<double[]> mixing = new ArrayList<>();
-        while (directions.size() < Math.min(path.rows(), path.cols())) {
-            double[] direction = missed.get(Vectors.longest(missed)).clone();
+        int open = missed.size();
+        while (open > 0 && directions.size() < Math.min(path.rows(), path.cols())) {
+            int first = open > SHORTEST_HALVED ? open / 2 : 0;
+            List<double[]> stretch = missed.subList(first, open);
+            double[] direction = stretch.get(Vectors.longest(stretch)).clone();
             directions.forEach(earlier -> Vectors.remove(direction, earlier));
             double length = Vectors.norm(direction);
             if (length <= allowed) {
-                break;
+                open = first;
+                continue;
             }
             Vectors.scale(direction, 1 / length);
             // Twice, or the rounding of the first dot product stays behind as a miss along this direction.
             double[] parts = new double[missed.size()];
-            Arrays.setAll(
-                    parts,
-                    t -> unit * (Vectors.remove(missed.get(t), direction) + Vectors.remove(missed.get(t), direction)));
+            for (int t = 0; t < open; t++) {
+                parts[t] = unit * (Vectors.remove(missed.get(t), direction) + Vectors.remove(missed.get(t), direction));
+            }
             directions.add(direction);
             mixing.add(parts);
         }

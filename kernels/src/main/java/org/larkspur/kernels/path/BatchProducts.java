@@ -143,7 +143,8 @@ final class BatchProducts {
         addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0);
     }
 
-    private static void addFour(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
+    /** One block of {@link #add}. */
+    static void addFour(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
         addBlock(a, from, ROWS, depth, b, first, stride, c, at);
     }
 
