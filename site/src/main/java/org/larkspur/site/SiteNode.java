@@ -33,6 +33,7 @@ import org.larkspur.site.migration.StoreMigration;
 import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.source.RowSource;
+import org.larkspur.site.store.ScrubPace;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -55,8 +56,6 @@ public record SiteNode(
 
     private static final Duration SEGMENT_CHECK_PERIOD = Duration.ofSeconds(10);
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
-    /** Checks all of a lender of 480 GB in eight hours, for about a thousandth of a core. */
-    private static final long SCRUB_BYTES_PER_PERIOD = 16L << 20;
 
     /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */
     public static SiteNode start(SiteConfig config, Workers workers) throws IOException {
@@ -205,9 +204,10 @@ public record SiteNode(
 
     /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */
     void keepUntilDamaged() throws InterruptedException {
+        ScrubPace scrub = new ScrubPace();
         while (store.intact()) {
             Thread.sleep(UPKEEP_PERIOD);
-            store.upkeep(SCRUB_BYTES_PER_PERIOD);
+            store.upkeep(scrub.nextBytes(evaluator.gauges().consumers() > 0));
         }
     }
 
