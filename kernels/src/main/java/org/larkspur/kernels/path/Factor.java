@@ -53,7 +53,8 @@ final class Factor {
                 int from = first * height + (firstRow + row) * ROWS;
                 int depth = Math.min(ROWS, end - first);
                 for (int col = 0; col < stride; col += WIDTH) {
-                    BatchProducts.addFour(strips, from, depth, values, first * stride + col, stride, out, row * stride + col);
+                    BatchProducts.addFour(
+                            strips, from, depth, values, first * stride + col, stride, out, row * stride + col);
                 }
             }
         }

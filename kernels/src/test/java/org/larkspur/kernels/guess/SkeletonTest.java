@@ -46,6 +46,14 @@ class SkeletonTest {
     }
 
     @Test
+    void theLaterHalfUsesOnlyTheFirstDirections() {
+        Matrix mixing = Skeleton.of(PATH, 1e-13).mixing();
+        int used = mixing.rows() * 2 / 3;
+        Matrix rest = Cellwise.tabulate(mixing.rows() - used, 150, (row, step) -> mixing.get(used + row, 150 + step));
+        assertThat(rest.values()).containsOnly(0);
+    }
+
+    @Test
     void aPathOfZerosHasNoDirection() {
         assertThat(Skeleton.of(Matrix.filled(5, 3, 0), 1e-13))
                 .isEqualTo(new Skeleton(Matrix.filled(3, 0, 0), Matrix.filled(0, 5, 0)));

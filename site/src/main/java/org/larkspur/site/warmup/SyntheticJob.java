@@ -73,7 +73,7 @@ final class SyntheticJob {
     private Fragment path() {
         boolean whole = random.nextInt(4) == 0;
         Matrix basis =
-                Cellwise.tabulate(design.cols(), random.nextInt(1, 14), (_, _) -> random.nextDouble(-0.01, 0.01));
+                Cellwise.tabulate(design.cols(), random.nextInt(1, 24), (_, _) -> random.nextDouble(-0.01, 0.01));
         Matrix mixing =
                 Cellwise.tabulate(basis.cols(), POINTS_OF_A_PATH, (k, point) -> -Math.expm1(-0.1 * point / (k + 1)));
         return new Fragment.LogisticPath(
