@@ -15,14 +15,12 @@ public record Skeleton(Matrix basis, Matrix mixing) {
     /** No tolerance is tighter: a smaller miss has no direction to speak of. */
     private static final double ROUNDING = 0x1p-51;
 
-    private static final int SHORTEST_HALVED = 48;
-
     /**
      * Adds the direction of the point that is missed most, until none is missed by more than {@code tolerance} times the
      * path's largest norm. A point of zeros stays exactly zero, and a path of zeros has rank 0.
      *
-     * <p>The later half of the path is served first, then the later half of the rest, and so on. Late points need few
-     * directions, and their columns of the mixing then end in zeros, which a site skips.
+     * <p>The last three quarters of the path are served first. They need few directions, so their columns of the mixing
+     * end in zeros, which a site skips.
      *
      * @param path T x d, finite
      */
@@ -42,7 +40,7 @@ public record Skeleton(Matrix basis, Matrix mixing) {
         List<double[]> mixing = new ArrayList<>();
         int open = missed.size();
         while (open > 0 && directions.size() < Math.min(path.rows(), path.cols())) {
-            int first = open > SHORTEST_HALVED ? open / 2 : 0;
+            int first = open == missed.size() ? open / 4 : 0;
             List<double[]> stretch = missed.subList(first, open);
             double[] direction = stretch.get(Vectors.longest(stretch)).clone();
             directions.forEach(earlier -> Vectors.remove(direction, earlier));

@@ -46,7 +46,7 @@ class SkeletonTest {
     }
 
     @Test
-    void theLaterHalfUsesOnlyTheFirstDirections() {
+    void latePointsUseOnlyTheFirstDirections() {
         Matrix mixing = Skeleton.of(PATH, 1e-13).mixing();
         int used = mixing.rows() * 2 / 3;
         Matrix rest = Cellwise.tabulate(mixing.rows() - used, 150, (row, step) -> mixing.get(used + row, 150 + step));
