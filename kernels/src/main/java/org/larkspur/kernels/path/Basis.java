@@ -1,20 +1,19 @@
 package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.BatchProducts.HEIGHT;
+import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.WIDTH;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
 /**
- * The vectors that a batch's rows are multiplied with. They are kept side by side in whole blocks, for outer products,
- * which load a third as many vectors as dot products do. Only the few that are left over take dot products.
+ * The vectors that a batch's rows are multiplied with. They are kept side by side in blocks, for outer products,
+ * which load far fewer vectors than dot products do. Only the few that are left over take dot products.
  */
 final class Basis {
-    /** From so many vectors on, a block with empty lanes is faster than their dot products. */
-    private static final int FEWEST_IN_A_BLOCK = WIDTH * 3 / 4;
-
     private final int rank;
     private final int width;
     private final int stride;
@@ -22,19 +21,30 @@ final class Basis {
     private final double[] blocks;
     private final double[] others;
 
+    /** Each block's first vector. The last two may fill only two thirds of a block, so that none fills less. */
+    private final int[] starts;
+
     Basis(PathShape shape) {
         rank = shape.rank();
         width = shape.width();
         stride = shape.stride();
-        int lanes = (rank + WIDTH - FEWEST_IN_A_BLOCK) / WIDTH * WIDTH;
-        inBlocks = Math.min(rank, lanes);
-        blocks = new double[lanes * width];
+        int lanes = (rank + LANES / 4) / LANES * LANES;
+        inBlocks = lanes > LANES ? Math.min(rank, lanes) : 0;
+        starts = IntStream.iterate(
+                        0, first -> first < inBlocks, first -> first + (lanes - first == 4 * LANES ? 2 * LANES : WIDTH))
+                .toArray();
+        blocks = new double[starts.length * width * WIDTH];
         others = new double[(rank - inBlocks) * stride];
         Matrix given = shape.points().basis();
         for (int col = 0; col < given.rows(); col++) {
             int place = shape.places()[col];
-            for (int k = 0; k < inBlocks; k++) {
-                blocks[(k - k % WIDTH) * width + place * WIDTH + k % WIDTH] = given.get(col, k);
+            for (int block = 0; block < starts.length; block++) {
+                System.arraycopy(
+                        given.values(),
+                        col * rank + starts[block],
+                        blocks,
+                        (block * width + place) * WIDTH,
+                        sizeOf(block));
             }
             for (int k = inBlocks; k < rank; k++) {
                 others[(k - inBlocks) * stride + place] = given.get(col, k);
@@ -42,21 +52,30 @@ final class Basis {
         }
     }
 
+    private int sizeOf(int block) {
+        return (block + 1 < starts.length ? starts[block + 1] : inBlocks) - starts[block];
+    }
+
     static long bytes(PathShape shape) {
-        return (long) Double.BYTES * (shape.rank() + WIDTH - FEWEST_IN_A_BLOCK) * shape.stride();
+        return (long) Double.BYTES * (shape.rank() + (shape.rank() > LANES ? WIDTH : 0)) * shape.stride();
     }
 
     /**
      * Sets {@code out[k * ROWS + i]} to the product of row i with vector k. Up to three more rows are taken than are asked for.
      *
-     * @param block room for the sums of one register block
+     * @param sums room for the sums of one register block
      */
-    void times(double[] design, int rows, double[] block, double[] out) {
+    void times(double[] design, int rows, double[] sums, double[] out) {
         for (int row = 0; row < rows; row += HEIGHT) {
-            for (int first = 0; first < inBlocks; first += WIDTH) {
-                Arrays.fill(block, 0);
-                BatchProducts.addScores(design, row * stride, stride, width, blocks, first * width, block);
-                transpose(block, Math.min(WIDTH, inBlocks - first), out, first * ROWS + row);
+            for (int block = 0; block < starts.length; block++) {
+                Arrays.fill(sums, 0);
+                if (sizeOf(block) > 2 * LANES) {
+                    BatchProducts.addScores(design, row * stride, stride, width, blocks, block * width * WIDTH, sums);
+                } else {
+                    BatchProducts.addFewerScores(
+                            design, row * stride, stride, width, blocks, block * width * WIDTH, sums);
+                }
+                transpose(sums, sizeOf(block), out, starts[block] * ROWS + row);
             }
             BatchProducts.dots(design, row * stride, others, stride, width, out, inBlocks * ROWS + row);
         }

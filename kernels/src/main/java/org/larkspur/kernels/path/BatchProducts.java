@@ -14,7 +14,7 @@ final class BatchProducts {
     static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
     static final int LANES = SPECIES.length();
 
-    /** Of sixteen registers, the compiler can spare only eight for sums ({@code journal/1500}). */
+    /** Of sixteen registers, the compiler can spare only eight for dot products ({@code journal/1500}). */
     private static final boolean MANY_REGISTERS = LANES >= 8;
 
     /** The points in a block of {@link #dots}. */
@@ -23,7 +23,7 @@ final class BatchProducts {
     /** The rows and the columns of a block of {@link #add}. */
     static final int HEIGHT = 4;
 
-    static final int WIDTH = (MANY_REGISTERS ? 3 : 2) * LANES;
+    static final int WIDTH = 3 * LANES;
 
     private BatchProducts() {}
 
@@ -140,44 +140,60 @@ final class BatchProducts {
 
     /** Adds the products of four rows of {@code x} with one block of vectors, which lie side by side from {@code first} on. */
     static void addScores(double[] x, int from, int stride, int width, double[] vectors, int first, double[] block) {
-        addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0);
+        addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0, true);
+    }
+
+    /** Likewise, for the first two thirds of the block. */
+    static void addFewerScores(
+            double[] x, int from, int stride, int width, double[] vectors, int first, double[] block) {
+        addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0, false);
     }
 
     /** One block of {@link #add}. */
     static void addFour(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
-        addBlock(a, from, ROWS, depth, b, first, stride, c, at);
+        addBlock(a, from, ROWS, depth, b, first, stride, c, at, true);
     }
 
     /** A site has this inlined, because each caller fixes one of the two strides. With neither fixed it lacks registers. */
     private static void addBlock(
-            double[] a, int from, int apart, int depth, double[] b, int first, int stride, double[] c, int at) {
+            double[] a,
+            int from,
+            int apart,
+            int depth,
+            double[] b,
+            int first,
+            int stride,
+            double[] c,
+            int at,
+            boolean whole) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero;
         DoubleVector s10 = zero, s11 = zero, s12 = zero;
         DoubleVector s20 = zero, s21 = zero, s22 = zero;
         DoubleVector s30 = zero, s31 = zero, s32 = zero;
         for (int k = from, row = first; k < from + depth; k++, row += stride) {
-            DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
-            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[k + apart]);
-            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[k + 2 * apart]);
-            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[k + 3 * apart]);
             DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
-            s00 = a0.fma(b0, s00);
-            s10 = a1.fma(b0, s10);
-            s20 = a2.fma(b0, s20);
-            s30 = a3.fma(b0, s30);
             DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
+            DoubleVector b2 = whole ? DoubleVector.fromArray(SPECIES, b, row + 2 * LANES) : b1;
+            DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
+            s00 = a0.fma(b0, s00);
             s01 = a0.fma(b1, s01);
+            s02 = whole ? a0.fma(b2, s02) : s02;
+            keepOrder(whole, k, -1 - depth);
+            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[k + apart]);
+            s10 = a1.fma(b0, s10);
             s11 = a1.fma(b1, s11);
+            s12 = whole ? a1.fma(b2, s12) : s12;
+            keepOrder(whole, k, -2 - depth);
+            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[k + 2 * apart]);
+            s20 = a2.fma(b0, s20);
             s21 = a2.fma(b1, s21);
+            s22 = whole ? a2.fma(b2, s22) : s22;
+            keepOrder(whole, k, -3 - depth);
+            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[k + 3 * apart]);
+            s30 = a3.fma(b0, s30);
             s31 = a3.fma(b1, s31);
-            if (MANY_REGISTERS) {
-                DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
-                s02 = a0.fma(b2, s02);
-                s12 = a1.fma(b2, s12);
-                s22 = a2.fma(b2, s22);
-                s32 = a3.fma(b2, s32);
-            }
+            s32 = whole ? a3.fma(b2, s32) : s32;
         }
         s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
         s10.add(DoubleVector.fromArray(SPECIES, c, at + stride)).intoArray(c, at + stride);
@@ -187,13 +203,21 @@ final class BatchProducts {
         s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)).intoArray(c, at + stride + LANES);
         s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)).intoArray(c, at + 2 * stride + LANES);
         s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)).intoArray(c, at + 3 * stride + LANES);
-        if (MANY_REGISTERS) {
-            s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
-            s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
-            s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
-                    .intoArray(c, at + 2 * stride + 2 * LANES);
-            s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
-                    .intoArray(c, at + 3 * stride + 2 * LANES);
+        s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
+        s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
+        s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
+                .intoArray(c, at + 2 * stride + 2 * LANES);
+        s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
+                .intoArray(c, at + 3 * stride + 2 * LANES);
+    }
+
+    /**
+     * A test that never holds. The compiler moves no load across it, and would otherwise load all four factors at once.
+     * Twelve sums and three vectors leave AVX2 only one register for them ({@code journal/1645}). It would see through a constant.
+     */
+    private static void keepOrder(boolean whole, int index, int negative) {
+        if (whole && !MANY_REGISTERS && index == negative) {
+            throw new IndexOutOfBoundsException(index);
         }
     }
 
@@ -206,15 +230,11 @@ final class BatchProducts {
             s00 = a0.fma(b0, s00);
             DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
             s01 = a0.fma(b1, s01);
-            if (MANY_REGISTERS) {
-                DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
-                s02 = a0.fma(b2, s02);
-            }
+            DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
+            s02 = a0.fma(b2, s02);
         }
         s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
         s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
-        if (MANY_REGISTERS) {
-            s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
-        }
+        s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
     }
 }
