@@ -19,6 +19,9 @@ public record Skeleton(Matrix basis, Matrix mixing) {
      * Adds the direction of the point that is missed most, until none is missed by more than {@code tolerance} times the
      * path's largest norm. A point of zeros stays exactly zero, and a path of zeros has rank 0.
      *
+     * <p>The last three quarters of the path are served first. They need few directions, so their columns of the mixing
+     * end in zeros, which a site skips.
+     *
      * @param path T x d, finite
      */
     public static Skeleton of(Matrix path, double tolerance) {
@@ -35,19 +38,23 @@ public record Skeleton(Matrix basis, Matrix mixing) {
         double allowed = Math.max(tolerance, ROUNDING) * Vectors.largestNorm(missed);
         List<double[]> directions = new ArrayList<>();
         List<double[]> mixing = new ArrayList<>();
-        while (directions.size() < Math.min(path.rows(), path.cols())) {
-            double[] direction = missed.get(Vectors.longest(missed)).clone();
+        int open = missed.size();
+        while (open > 0 && directions.size() < Math.min(path.rows(), path.cols())) {
+            int first = open == missed.size() ? open / 4 : 0;
+            List<double[]> stretch = missed.subList(first, open);
+            double[] direction = stretch.get(Vectors.longest(stretch)).clone();
             directions.forEach(earlier -> Vectors.remove(direction, earlier));
             double length = Vectors.norm(direction);
             if (length <= allowed) {
-                break;
+                open = first;
+                continue;
             }
             Vectors.scale(direction, 1 / length);
             // Twice, or the rounding of the first dot product stays behind as a miss along this direction.
             double[] parts = new double[missed.size()];
-            Arrays.setAll(
-                    parts,
-                    t -> unit * (Vectors.remove(missed.get(t), direction) + Vectors.remove(missed.get(t), direction)));
+            for (int t = 0; t < open; t++) {
+                parts[t] = unit * (Vectors.remove(missed.get(t), direction) + Vectors.remove(missed.get(t), direction));
+            }
             directions.add(direction);
             mixing.add(parts);
         }
