@@ -15,7 +15,7 @@ class ProvenLoopTrapsTest {
 
     private final MemoryConsortium consortium = new MemoryConsortium()
             .atLenders("D", DescentsTest.loans())
-            .atLenders("E", Scripts.table(2, (row, col) -> col == 0 ? row % 3 / 2 : 0.1));
+            .atLenders("E", Scripts.table(2, (row, col) -> col == 0 ? (row % 3 == 2 ? 1 : 0) : 0.1));
     private final Scripts scripts = new Scripts(consortium, """
             D = read('D'); X = D[, 1:8]; y = D[, 9]; weight = D[, 11]; m = weight > 0.8; n = nrow(X); B = matrix(0, 8, 1)
             """);
