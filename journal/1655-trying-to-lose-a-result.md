@@ -19,6 +19,8 @@ bit for bit. After each other step the last 15 were, and every acknowledged job'
 
 The loss is the limit that [the manual](../docs/operations.md) already states: no peer that was up had seen the later mark. The former leader was outvoted, and its ledger went to `damaged-1`.
 
+A lone coordinator of `46d2fcaa` went through the upgrade, the failing writes, three kills, the backup and the restore, and lost nothing.
+
 Not tried: a disk that is really full (the limit was on a file's size), a loss of power, a damaged write-ahead log, and restoring different backups.
 The old ledgers were too short to have snapshots.
 
