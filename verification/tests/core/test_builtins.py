@@ -180,6 +180,8 @@ BY_FORMULA = {
 EFFECTS = {"read", "write", "print", "toString", "stop", "assert"}
 # SystemDS has no text in a matrix. LevelCodesTest holds this to the comparisons that it stands for.
 ON_TEXT = {"is.element"}
+# Nor has it these, which the tests of the language module cover.
+FOR_THE_LIBRARY = {"is.code", "setNames"}
 MISSING = -777
 
 
@@ -221,4 +223,4 @@ def test_every_function_in_the_guide_is_compared():
     tables = guide[guide.index("## Functions") : guide.index("## Where it differs")]
     listed = {name for row in tables.splitlines() if row.startswith("|") for name in re.findall(r"`([\w.]+)`", row)}
     called = set(re.findall(r"([\w.]+)\(", script_of([*LIKE_SYSTEMDS, *BY_FORMULA])))
-    assert listed - called - EFFECTS - ON_TEXT - {"fn"} == set()
+    assert listed - called - EFFECTS - ON_TEXT - FOR_THE_LIBRARY - {"fn"} == set()
