@@ -10,7 +10,7 @@ final class TrialPath {
     /** Before this step the gradients may be too few to outweigh a penalty. */
     private static final int SETTLED = 16;
 
-    /** A site evaluates points in blocks of so many, and a part of a block costs it nearly as much. */
+    /** A site evaluates points in blocks of so many, and pays for a whole block if more than one point is left over. */
     private static final int TOGETHER = 4;
 
     private final List<double[]> points = new ArrayList<>();
@@ -53,7 +53,7 @@ final class TrialPath {
     List<Integer> chooseSteps(double share, int most) {
         double enough = share * totalNovelty();
         List<Integer> chosen = new ArrayList<>();
-        while (chosen.size() < most && (chosen.size() % TOGETHER != 0 || totalNovelty() > enough)) {
+        while (chosen.size() < most && (chosen.size() % TOGETHER > 1 || totalNovelty() > enough)) {
             int step = Vectors.longest(novelties);
             double[] direction = novelties.get(step).clone();
             double length = Vectors.norm(direction);

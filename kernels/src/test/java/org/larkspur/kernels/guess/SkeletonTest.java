@@ -48,7 +48,7 @@ class SkeletonTest {
     @Test
     void latePointsUseOnlyTheFirstDirections() {
         Matrix mixing = Skeleton.of(PATH, 1e-13).mixing();
-        int used = mixing.rows() * 2 / 3;
+        int used = mixing.rows() * 3 / 4;
         Matrix rest = Cellwise.tabulate(mixing.rows() - used, 150, (row, step) -> mixing.get(used + row, 150 + step));
         assertThat(rest.values()).containsOnly(0);
     }
