@@ -614,6 +614,9 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1533](1533-a-seal-on-retired-fingerprints.md) | A checksum for the fingerprints of a retired table |
 | [1534](1534-a-shift-in-two-parts.md) | A shift in two parts |
 | [1535](1535-a-job-names-its-sites.md) | A job names its sites |
+| [1545](1545-the-ledger-in-a-database.md) | The ledger's rows in SQLite, and its large results in files |
+| [1546](1546-migrating-ledgers-that-differ.md) | Migrating ledgers that may differ, and restoring a backup |
+| [1547](1547-two-million-jobs.md) | The ledger with two million jobs |
 | [1565](1565-a-site-judges-arguments-not-rehearsals.md) | A site judges arguments, not rehearsals |
 | [1566](1566-declared-segments-are-not-enough.md) | Declared segments are not enough |
 | [1580](1580-the-search-for-bins-inside-one-job.md) | The search for bins inside one job |
@@ -626,3 +629,5 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1613](1613-as-many-jobs-as-cores.md) | As many jobs compute as there are cores |
 | [1630](1630-an-energy-that-uses-the-damping.md) | An energy that uses the damping |
 | [1631](1631-read-the-rule-from-the-errors.md) | Read a loop's rule from its errors |
+| [1635](1635-a-search-for-wrong-answers-from-proven-loops.md) | A search for wrong answers from proven loops |
+| [1665](1665-what-the-librarys-answers-give-away.md) | What the library's answers give away |
