@@ -6,12 +6,14 @@
 
 The independent check records every request, reply, fault and boundary log, and then judges the record against NumPy. It ran unchanged on `b4dcba69` with its defaults:
 3 coordinators, 3 lenders, a partner, 80 ms, 40 analysts and 90 s of faults. Each run ends by killing all nodes and reading every job again.
-Two ran at a time on seven cores of a machine whose load was 150 to 200. No run was repeated.
+Two ran at a time on seven cores of a machine whose load was mostly 150 to 200. No run was repeated.
 
 | Plan | Seed | Jobs | Faults | Publications tried | Answers compared | Worst error | Verdict |
 |---|---|---|---|---|---|---|---|
 | `chaos` | 82001 | 257 | 8 | 4 | 179 | 8.7e-12 | no violation |
 | `leaders` | 82002 | 266 | 11 | 5 | 178 | 1.2e-11 | no violation |
+| `sites` | 82003 | 263 | 8 | 5 | 178 | 2.6e-11 | no violation |
+| `quorum` | 82004 | 280 | 2 | 4 | 193 | 2.0e-11 | no violation |
 
 `outage`, `flap` and `crowd` were not run, for lack of time. So nothing here checks the 120 s rule (B5, D9 to D11).
 One coordinator came back with an old disk, in `chaos`, and none with an empty one.
@@ -23,6 +25,8 @@ That does not show that one fell in a last pass, which D64 asks for.
 |---|---|---|---|---|---|---|
 | `chaos` | 13 | 13 | 13 | 0 | 9 | 10 to 12 |
 | `leaders` | 13 | 0 | 12 | 12 | 12 | 8 to 18 |
+| `sites` | 23 | 8 | 0 | 9 | 0 | 7 to 11 |
+| `quorum` | 10 | 0 | 10 | 10 | 9 | 7 to 10 |
 
 ## What the new pages promise
 
@@ -31,7 +35,7 @@ The check has no workload for a row marked "no". Those promises rest on the proj
 | Page | Promise | Earlier promise | In these runs |
 |---|---|---|---|
 | ledger | A result that an analyst was told of is on a majority of disks, and its files before its entry | B4, sharper | small results only |
-| ledger | A follower with a lost disk, or long away, is sent the database and its files while jobs go on | F2, sharper | see the runs |
+| ledger | A follower with a lost disk, or long away, is sent the database and its files while jobs go on | F2, sharper | one old disk caught up; how was not checked |
 | ledger | Retention is three settings, and the leader's apply. Fewer days delete within about a minute; lowering the other two deletes nothing, and refuses analysts over their share | changes D38 | no |
 | ledger | Only unfinished jobs are on the heap. Log entries and files that nothing needs are deleted | new | no |
 | ledger | A backup has all that was accepted or stored before it began, is checked, and is named only when whole. It holds no keys or tokens, and exits 0, 1 or 6 | D68, now due | no |
