@@ -629,7 +629,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1613](1613-as-many-jobs-as-cores.md) | As many jobs compute as there are cores |
 | [1630](1630-an-energy-that-uses-the-damping.md) | An energy that uses the damping |
 | [1631](1631-read-the-rule-from-the-errors.md) | Read a loop's rule from its errors |
+| [1632](1632-a-proof-does-not-speed-up-stepping.md) | A proof does not speed up stepping, yet |
+| [1633](1633-the-burst-with-loops-run-ahead.md) | The burst, with loops run ahead |
 | [1635](1635-a-search-for-wrong-answers-from-proven-loops.md) | A search for wrong answers from proven loops |
 | [1645](1645-where-a-lenders-time-goes.md) | Where a lender's time goes |
 | [1655](1655-trying-to-lose-a-result.md) | Trying to lose a result from the ledger's database |
 | [1665](1665-what-the-librarys-answers-give-away.md) | What the library's answers give away |
+| [1670](1670-the-promises-with-a-new-ledger-and-loops-that-run-ahead.md) | The promises, with a new ledger and loops that run ahead |

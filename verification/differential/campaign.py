@@ -44,7 +44,7 @@ JOB_SECONDS = 300
 # On small data the planner would seldom take these by itself. A script names its own in a comment.
 PLANS = ("gram=centre", "gram=centre", "gram=sites", "gram=scan", "rows=fuse", "rows=keep", "rows=recompute")
 FORCED_SHARE = 0.25
-AHEAD, UNDER_PROOF = "ran ahead", "stepped its loop under a proof"
+AHEAD = "ran ahead"
 
 
 @dataclass(frozen=True)
@@ -89,7 +89,7 @@ class Session:
         force = dict(re.findall(r"^# force (\w+)=(\w+)", script, re.MULTILINE)) | self.force
         outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, force=force)
         route = self._route(outcome)
-        judged = judge_proven if route in (AHEAD, UNDER_PROOF) else judge
+        judged = judge_proven if route == AHEAD else judge
         return replace(judged(reference or Reference(script), outcome), route=route)
 
     def _route(self, outcome: Outcome) -> str:

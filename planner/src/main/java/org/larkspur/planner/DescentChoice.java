@@ -34,12 +34,6 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
                     Estimate predicted = without(plan, loop, turns)
                             .plus(costs.ofPrediction(gradient.get().model().design(), turns));
                     boolean pays = predicted.seconds() < plan.estimate().seconds();
-                    // The proof needs X'X, which costs a gradient for every four columns.
-                    if (!insisted
-                            && gradient.get().model().design().cols() > 4 * turns
-                            && !(pays && forced.isEmpty())) {
-                        return Optional.empty();
-                    }
                     return Optional.of(new DescentChoice(
                             loop.line(),
                             plan.estimate(),
@@ -65,8 +59,12 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
                         whole.seconds() - part.seconds()));
     }
 
+    public boolean runsAhead() {
+        return policy == LoopPolicy.PREDICT;
+    }
+
     Estimate estimate() {
-        return policy == LoopPolicy.PREDICT ? predicted : stepped;
+        return runsAhead() ? predicted : stepped;
     }
 
     Explanation.Choice choice() {

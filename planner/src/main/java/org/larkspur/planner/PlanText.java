@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Estimate;
-import org.larkspur.planner.loops.LoopPolicy;
 import org.larkspur.planner.physical.PlanNode;
 import org.larkspur.planner.rewrite.SiteGroups;
 
@@ -91,7 +90,7 @@ final class PlanText {
                     .orElseGet(() -> Stream.of(
                                     "The loop in line " + loop.line()
                                             + " runs ahead. If its error cannot be proven to be within the tolerance, it is stepped as listed above.")
-                            .filter(_ -> descent.get().policy() == LoopPolicy.PREDICT));
+                            .filter(_ -> descent.get().runsAhead()));
         });
     }
 

@@ -97,7 +97,7 @@ public final class Planner {
         // A revision may yet find a use for what is forced.
         List<String> warnings = plan.guessedSizes().isEmpty() ? forcing.unmetBy(plan.choices()) : List.of();
         Optional<DescentChoice> found = descentIn(plan);
-        Optional<String> unproved = found.flatMap(_ -> objection.get());
+        Optional<String> unproved = found.filter(DescentChoice::runsAhead).flatMap(_ -> objection.get());
         Optional<DescentChoice> descent = found.filter(_ -> unproved.isEmpty());
         Estimate estimate = descent.map(DescentChoice::estimate).orElse(plan.estimate());
         List<Explanation.Choice> choices = Stream.concat(

@@ -45,9 +45,7 @@ final class LoopSites {
                 .toList();
         List<Question> premises = questions.premises();
         List<Question> bounds = List.of(
-                questions.curvature(true),
-                questions.curvature(false),
-                questions.forScript(new PathPoints(start), 0, 0));
+                questions.curvature(true), questions.curvature(false), questions.forGuess(new PathPoints(start)));
         List<Reply> replies = ask(
                 source,
                 Stream.of(bounds, premises, tables).flatMap(List::stream).toList());

@@ -23,7 +23,6 @@ import org.larkspur.language.Rounding;
 import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
-import org.larkspur.planner.loops.LoopPolicy;
 
 /**
  * One try at a script with a logistic descent. The script's result rests only on replies that the sites computed, for every turn
@@ -53,7 +52,6 @@ public final class ProvenLoop {
 
     /** What came of a try. */
     public sealed interface Outcome {
-        /** The counts are zero for a loop that was stepped. */
         record Proven(AccuracyVerdict.Vouched verdict, int passes, int evaluations, int turns) implements Outcome {}
 
         /** The script is to be stepped beside perturbed runs. */
@@ -95,10 +93,10 @@ public final class ProvenLoop {
     }
 
     /** It fails only if the job is cancelled or has lost a site. Any other failure is left for the stepped script to meet. */
-    public static Outcome run(Planner planner, Plan plan, LoopPolicy policy, ReplySource source, double tolerance)
+    public static Outcome run(Planner planner, Plan plan, ReplySource source, double tolerance)
             throws InterruptedException {
         try {
-            return new ProvenLoop(planner, plan, source, tolerance).run(policy);
+            return new ProvenLoop(planner, plan, source, tolerance).guessAndProve();
         } catch (Unproved unproved) {
             return new Outcome.GivenUp(unproved.getMessage());
         } catch (LarkspurException failure) {
@@ -117,9 +115,8 @@ public final class ProvenLoop {
         };
     }
 
-    private Outcome run(LoopPolicy policy) throws InterruptedException {
+    private Outcome guessAndProve() throws InterruptedException {
         Matrix start = traced.start();
-        SteppedPath stepped = new SteppedPath(sites);
         PathGuesser guesser = new PathGuesser(
                 gradient -> {
                     AskedPoints asked = rehearse(guessing(gradient));
@@ -128,18 +125,12 @@ public final class ProvenLoop {
                 survey.moments(),
                 start.values(),
                 SHARE_OF_ROOM * roomWithin(tolerance));
-        guesser.learn(start.transpose(), Matrix.row(stepped.gradient(0, start)));
+        guesser.learn(start.transpose(), sites.gradients(start.transpose()));
         GuessedReplies rough = guessing(guesser::gradient);
         double forecast = under(rough).widest();
         Unproved.unless(forecast <= tolerance, "rounding alone would leave its proof too wide");
-        if (policy == LoopPolicy.PREDICT && settles(guesser)) {
-            return ahead(guesser, roomWithin(tolerance - forecast));
-        }
-        AskedPoints asked = rehearse(stepped);
-        if (steadyRatio() > 0) {
-            stepped.takeSlopesFrom(evaluate(asked, WIDEST_TOLERANCE));
-        }
-        return new Outcome.Proven(under(stepped).verdict(tolerance), 0, 0, 0);
+        Unproved.unless(settles(guesser), "a guess at its path does not settle");
+        return ahead(guesser, roomWithin(tolerance - forecast));
     }
 
     /** A site bounds a score by a range for each coefficient, which is far wider than their ball. */

@@ -102,6 +102,6 @@ final class SitePath implements LoopReplies, EvaluatedPath {
             return SlopeChange.NONE;
         }
         Unproved.unless(row(to) == row(from) + 1, STRAYED);
-        return new SlopeChange(cells.get(row(to), width + 1), cells.get(row(to), width + 2), 0);
+        return new SlopeChange(cells.get(row(to), width + 1), cells.get(row(to), width + 2));
     }
 }

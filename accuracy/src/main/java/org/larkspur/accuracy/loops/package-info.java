@@ -1,2 +1,2 @@
-/** Runs a logistic descent under a proof in place of a perturbed run, and ahead of its turns where that is cheaper. */
+/** Runs a logistic descent ahead of its turns, under a proof in place of a perturbed run. */
 package org.larkspur.accuracy.loops;

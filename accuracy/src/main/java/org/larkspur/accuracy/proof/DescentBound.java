@@ -98,9 +98,7 @@ public final class DescentBound extends LoopErrors {
         double error = energy.error();
         radius = error + apart;
         double ofReply = ofReply(point, radius, reach);
-        miss = ofReply
-                + rule.largestRidge() * apart
-                + BEND * rows.longestRow() * rows.largest() * error * (error + 2 * drift.apart());
+        miss = ofReply + rule.largestRidge() * apart + BEND * rows.longestRow() * rows.largest() * error * error;
         return MARGIN * (ofReply + rows.largest() / 4 * error);
     }
 

@@ -22,9 +22,8 @@ public interface EvaluatedPath {
      * Bounds on how much the rows' slopes changed, each weighted by its row's weight and squared length.
      *
      * @param rises counts only what is beyond {@link DescentBound#steadyRatio}
-     * @param apart how far from the evaluated point the slopes were taken
      */
-    record SlopeChange(double rises, double falls, double apart) {
-        public static final SlopeChange NONE = new SlopeChange(0, 0, 0);
+    record SlopeChange(double rises, double falls) {
+        public static final SlopeChange NONE = new SlopeChange(0, 0);
     }
 }

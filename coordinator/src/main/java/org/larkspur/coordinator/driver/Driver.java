@@ -1,7 +1,6 @@
 package org.larkspur.coordinator.driver;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -84,17 +83,13 @@ public final class Driver implements Engine {
     private JobResult run(AttemptId attempt, Planner planner, Forcing forcing, RunOptions options, ReplyLog log)
             throws InterruptedException {
         Plan plan = planner.plan(forcing);
-        Optional<DescentChoice> descent = planner.descentIn(plan);
-        if (descent.isPresent()) {
-            switch (ProvenLoop.run(planner, plan, descent.get().policy(), log, options.tolerance())) {
+        if (planner.descentIn(plan).filter(DescentChoice::runsAhead).isPresent()) {
+            switch (ProvenLoop.run(planner, plan, log, options.tolerance())) {
                 case ProvenLoop.Outcome.Proven(
                         AccuracyVerdict.Vouched verdict,
                         int passes,
                         int evaluations,
                         int turns) -> {
-                    if (turns == 0) {
-                        LOG.info("{} stepped its loop under a proof", attempt);
-                    }
                     return resultOf(verdict, new JobResult.Prediction(passes, evaluations, turns));
                 }
                 case ProvenLoop.Outcome.GivenUp(String reason) ->

@@ -87,10 +87,12 @@ class ProvenLoopsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {DESCENT, "v = 0.9 * v - 0.1 * G; B = B + v"})
-    void aSteppedLoopSendsNoPerturbedRun(String step) throws InterruptedException {
+    void aLoopThatIsToldToStepAsksNothingForAProof(String step) throws InterruptedException {
         assertThat(withinItsBound(loop(step), Scripts.STEPPED).prediction().iterations())
                 .isZero();
-        assertThat(consortium.received.get(MemoryConsortium.lender(0))).hasSizeBetween(200, 210);
+        assertThat(consortium.received.get(MemoryConsortium.lender(0)))
+                .hasSizeGreaterThan(390)
+                .allMatch(Fragment.Cross.class::isInstance);
     }
 
     @ParameterizedTest
