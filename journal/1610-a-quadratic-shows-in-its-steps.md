@@ -1,4 +1,4 @@
-# A quadratic shows in its steps
+# A quadratic shows in its steps, but that was not enough
 
 **Problem.** 26 of the burst's 80 CGs took 32 perturbed runs, because two runs part by some 5% and meet again ([1490](1490-why-conjugate-gradient-is-run-32-times.md)).
 Perturbed runs were 79% of the leader's samples, and the profile within a run was flat: no method had over 8%. Each run also kept its memory to the job's end, so over 4 GB were live.
@@ -34,3 +34,11 @@ It is evidence and not proof, like the rest of the check. A loss that is exactly
 An ended run now keeps only its result. That was not timed apart. Each follower took 7.5 s.
 
 **Left.** One standardized CG still took 32 runs, for a reason that was not traced. Close calls of the stopping test and growing errors still add about 170 runs to the CGs' 240.
+
+## Taken out
+
+It let a wrong answer through. The end of conjugate gradient is unique, but a script may keep an iterate from the way there. With `if (k == 16) u = w`, and a `min` of a measure of `u` whose cap lay among the runs' values,
+one book of 16 was off by 1e-6, where 32 runs refused it. A comparison in place of the `min` was refused all 16 times, and a repeated `tanh` was refused or right.
+
+To withdraw the excuse wherever a later step can hide a difference would take hooks for clamps, `abs`, saturating functions and the rows' recipes. So the test went, and the leader's 160 CPU seconds came back. `f5eae83c` has it.
+A sound version must know which values leave the loop, and values alone cannot tell.

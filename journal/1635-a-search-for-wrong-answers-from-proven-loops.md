@@ -19,7 +19,7 @@ Replaying only the aggregates beside the loop is cheap, and asks the sites only 
 ## What fuzzing found
 
 `descents.py` draws a design, a cohort, a spelling, a rule, a step, a test and outputs. Of 2,702 scripts, 924 ran ahead and 120 were stepped under a proof. None was wrong, or further from extended precision than its bound.
-That is short of the 2,000 that were wanted, and all of them ran before the cure for whole sums.
+Those ran before the cure for whole sums. After it, 2,600 more from seed 10000 had 1,195 that ran ahead, with no finding. Both searches came before [1645](1645-where-a-lenders-time-goes.md) changed the kernels.
 
 Of the last 1,408, 654 ran ahead and 60 were stepped under a proof. The usual reasons for the rest: a step that no proof covers or a failure (118), a loss over other rows (117), rounding alone too wide (112), a refusal (92), and another update rule (65).
 

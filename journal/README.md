@@ -623,7 +623,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1581](1581-a-probe-is-taken-as-given.md) | A probe's answer is taken as given |
 | [1595](1595-sharing-the-scan-by-service.md) | Sharing the scan by the service that a job has had |
 | [1596](1596-planning-a-step-and-the-links-threads.md) | Planning a step, and the links' threads |
-| [1610](1610-a-quadratic-shows-in-its-steps.md) | A quadratic shows in its steps |
+| [1610](1610-a-quadratic-shows-in-its-steps.md) | A quadratic shows in its steps, but that was not enough |
 | [1611](1611-cohorts-share-their-rows-products.md) | Cohorts share their rows' products |
 | [1612](1612-small-costs-at-the-centre.md) | Small costs at the centre |
 | [1613](1613-as-many-jobs-as-cores.md) | As many jobs compute as there are cores |

@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.language.LoopOperation;
 import org.larkspur.language.SwingingCells;
 import org.larkspur.language.Waypoints;
 
@@ -20,7 +17,6 @@ final class Trajectory {
     private final Map<Integer, Integer> turns = new HashMap<>();
     private final Waypoints waypoints = new Waypoints();
     private final SwingingCells cells = new SwingingCells();
-    private final QuadraticDescents descents = new QuadraticDescents();
 
     void note(int line, double margin) {
         List<Double> noted = margins.computeIfAbsent(line, _ -> new ArrayList<>());
@@ -28,26 +24,17 @@ final class Trajectory {
         noted.add(turn <= TURNS || turn % TURNS == 1 ? margin : Math.min(noted.removeLast(), margin));
     }
 
-    /** Notes the result of an operation. */
-    void passes(int line, String operator, Matrix value) {
-        LoopOperation operation = new LoopOperation(line, operator, value.values().length);
-        waypoints.note(operation, value);
-        if (operation.cells() > 1) {
-            cells.note(operation, value);
-            descents.note(operation, value.values());
-        }
+    Waypoints waypoints() {
+        return waypoints;
     }
 
-    /** Notes an operand whose differences an operation may hide. */
-    void folds(int line, String operator, Matrix operand) {
-        cells.note(new LoopOperation(line, operator, operand.values().length), operand);
+    SwingingCells cells() {
+        return cells;
     }
 
-    /** Whether the other run has been far from anywhere that this one was, in a value that might have ended elsewhere. */
+    /** Whether the other run has been far from anywhere that this one was. */
     boolean wasLeftBy(Trajectory other) {
-        Predicate<LoopOperation> matters =
-                operation -> !descents.hasOneEnd(operation) || !other.descents.hasOneEnd(operation);
-        return waypoints.wereLeftBy(other.waypoints, matters) || cells.wereLeftBy(other.cells, matters);
+        return waypoints.wereLeftBy(other.waypoints) || cells.wereLeftBy(other.cells);
     }
 
     /** Whether some cell may have stayed on the same side of a discontinuity in both runs by chance alone. */

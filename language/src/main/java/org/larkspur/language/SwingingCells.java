@@ -2,7 +2,6 @@ package org.larkspur.language;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -28,6 +27,8 @@ public final class SwingingCells {
     /** An operation that is in no loop takes no room for its cells. */
     private static final int TURNS_UNWATCHED = 4;
 
+    private record Operation(int line, String operator, int cells) {}
+
     private static final class Cells {
         private int turns;
         private double[] last;
@@ -39,12 +40,13 @@ public final class SwingingCells {
         private Waypoints.Series[] series;
     }
 
-    private final Map<LoopOperation, Cells> operations = new HashMap<>();
+    private final Map<Operation, Cells> operations = new HashMap<>();
     private final Waypoints waypoints = new Waypoints();
     private int watched;
 
-    public void note(LoopOperation operation, Matrix value) {
+    public void note(int line, String operator, Matrix value) {
         double[] cells = value.values();
+        Operation operation = new Operation(line, operator, cells.length);
         if (operations.size() == MOST_OPERATIONS && !operations.containsKey(operation)) {
             return;
         }
@@ -66,7 +68,8 @@ public final class SwingingCells {
             int swings = Math.abs(its.swings[i]);
             double step = cells[i] - its.last[i];
             if (swings == SWINGS) {
-                its.series[i] = waypoints.seriesOf(operation, i).orElse(null);
+                its.series[i] =
+                        waypoints.seriesOf(line, operator, cells.length, i).orElse(null);
                 its.swings[i] = PICKED;
             }
             if (its.series[i] != null) {
@@ -81,7 +84,7 @@ public final class SwingingCells {
     }
 
     /** Whether in some cell the other run has been far from anywhere that this one was. */
-    public boolean wereLeftBy(SwingingCells other, Predicate<LoopOperation> matters) {
-        return waypoints.wereLeftBy(other.waypoints, matters);
+    public boolean wereLeftBy(SwingingCells other) {
+        return waypoints.wereLeftBy(other.waypoints);
     }
 }

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
@@ -39,7 +38,7 @@ public final class Waypoints {
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     /** @param cell counted from 0, or {@link #ALL_CELLS} */
-    private record Operation(LoopOperation whole, int cell) {}
+    private record Operation(int line, String operator, int cells, int cell) {}
 
     /** The points of one operation, or of one of its cells. */
     static final class Series {
@@ -103,15 +102,16 @@ public final class Waypoints {
     private int noted;
 
     /** Whole numbers are left out, since they are counters as a rule. But a value that settles on one has not died away. */
-    public void note(LoopOperation operation, Matrix value) {
+    public void note(int line, String operator, Matrix value) {
         double[] cells = value.values();
-        seriesOf(operation, ALL_CELLS).ifPresent(its -> note(its, cells, 0, cells.length));
+        seriesOf(line, operator, cells.length, ALL_CELLS).ifPresent(its -> note(its, cells, 0, cells.length));
     }
 
     /** Empty if there is no room for another. A single cell's series is measured by its own size. */
-    Optional<Series> seriesOf(LoopOperation operation, int cell) {
+    Optional<Series> seriesOf(int line, String operator, int cells, int cell) {
         return Optional.ofNullable(series.computeIfAbsent(
-                new Operation(operation, cell), _ -> series.size() == MOST_OPERATIONS ? null : new Series()));
+                new Operation(line, operator, cells, cell),
+                _ -> series.size() == MOST_OPERATIONS ? null : new Series()));
     }
 
     /** Adds a turn, whose value is the given stretch of the cells. */
@@ -147,12 +147,11 @@ public final class Waypoints {
         return Math.abs(value - Math.rint(value)) <= NEARLY_WHOLE * Math.abs(value);
     }
 
-    /** Whether the other run has been far from anywhere that this one was, in an operation in which that matters. */
-    public boolean wereLeftBy(Waypoints other, Predicate<LoopOperation> matters) {
+    /** Whether the other run has been far from anywhere that this one was. */
+    public boolean wereLeftBy(Waypoints other) {
         return series.entrySet().stream()
                 .anyMatch(own -> other.series.containsKey(own.getKey())
-                        && isLeftBy(own.getValue(), other.series.get(own.getKey()))
-                        && matters.test(own.getKey().whole));
+                        && isLeftBy(own.getValue(), other.series.get(own.getKey())));
     }
 
     private static boolean isLeftBy(Series own, Series other) {
