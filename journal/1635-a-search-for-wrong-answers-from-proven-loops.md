@@ -19,7 +19,7 @@ Replaying only the aggregates beside the loop is cheap, and asks the sites only 
 ## What fuzzing found
 
 `descents.py` draws a design, a cohort, a spelling, a rule, a step, a test and outputs. Of 2,702 scripts, 924 ran ahead and 120 were stepped under a proof. None was wrong, or further from extended precision than its bound.
-Those ran before the cure for whole sums. After it, 2,600 more from seed 10000 had 1,195 that ran ahead, with no finding. Both searches came before [1645](1645-where-a-lenders-time-goes.md) changed the kernels.
+Those ran before the cure for whole sums. After it, 2,600 more from seed 10000 had 1,195 that ran ahead, with no finding. Both searches came before [1645](1645-where-a-lenders-time-goes.md) changed the kernels. A last one at `9b46e311`, of 2,000 from seed 20000, had 903 that ran ahead, and no finding either.
 
 Of the last 1,408, 654 ran ahead and 60 were stepped under a proof. The usual reasons for the rest: a step that no proof covers or a failure (118), a loss over other rows (117), rounding alone too wide (112), a refusal (92), and another update rule (65).
 

@@ -75,3 +75,13 @@ It is as strict: it catches the two faults that the old form caught every time. 
 
 Those alarms did show something true. Each time the light consumer came late. `SharingPolicy` charges a lane all the time that a block took, with no cap,
 so a pause of the thread counts against that lane's next jobs as well. The new form cannot see this. It costs time, and no answer.
+
+## The other three plans
+
+At `9b46e311`, once each, none violated a promise.
+
+| Plan | Seed | Answers compared | Worst error | Ran ahead |
+|---|---|---|---|---|
+| `outage` | 82011 | 666 | 3.3e-11 | 156 |
+| `flap` | 82012 | 334 | 1.8e-11 | 24 |
+| `crowd` | 82013 | 453 | 2.4e-11 | 93 |
