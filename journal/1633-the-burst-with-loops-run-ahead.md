@@ -23,7 +23,8 @@ Seed 9504, on the same kind of machine, in turn. Every answer was right, and the
 
 I had put the lenders' missing time down to a hidden pass. Much of it must have been the two stepped descents: a lone stepped job reads the whole table 300 times, and nobody shares that.
 
-`f4545238` still spared CG its further runs, which [was then taken out](1610-a-quadratic-shows-in-its-steps.md).
+`f4545238` still spared CG its further runs, which [was then taken out](1610-a-quadratic-shows-in-its-steps.md). In turn, without comparing answers, the p99 was 95, 81 and 76 s with the shortcut, and 91, 86 and 85 s at `9b46e311`.
+That of CG and PCA rose from 34, 26 and 26 s to 45, 41 and 43 s. The passes were 47, 41 and 37.
 
 With AVX-512 NumPy is twice as fast, and Larkspur only half as fast again, so the ratio is worse there. With seed 9505 one descent is stepped: heavy ball of 0.89 on standardized columns without an intercept.
 Such coefficients are probably short, and the proof's allowance for rounding is then too large beside them.
