@@ -55,7 +55,32 @@ public final class Matrix {
     }
 
     public boolean isZero() {
-        return Arrays.stream(values).allMatch(cell -> cell == 0);
+        for (double cell : values) {
+            if (cell != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether some cell has this magnitude. */
+    public boolean hasCell(double size) {
+        for (double cell : values) {
+            if (Math.abs(cell) == size) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether no cell has a fraction or is NaN. */
+    public boolean isWhole() {
+        for (double cell : values) {
+            if (cell != Math.rint(cell)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public Matrix transpose() {

@@ -62,11 +62,15 @@ final class BalancedCells {
         return Double.isFinite(size) && SafeRange.cancels(cell, size) ? size : 0;
     }
 
-    /** Adds the sizes of a row's balanced cells, times a coefficient, to those for each column. */
-    void addRow(int row, double coefficient, double[] sizes) {
-        for (int col = 0; rowsWithAny.get(row) && col < rightSizes.length; col++) {
+    /** Adds the sizes of a row's balanced cells, times a coefficient, to those for each column. Returns whether it has any. */
+    boolean addRow(int row, double coefficient, double[] sizes) {
+        if (!rowsWithAny.get(row)) {
+            return false;
+        }
+        for (int col = 0; col < rightSizes.length; col++) {
             sizes[col] += Math.abs(coefficient) * sizeOf(row, col);
         }
+        return true;
     }
 
     boolean isEmpty() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -93,6 +92,7 @@ public final class Bilinear {
     }
 
     private final List<Block> blocks = new ArrayList<>();
+    private final List<Coverage> needs;
     private final Part part;
     private final boolean sumOfSquares;
     private final boolean symmetric;
@@ -125,6 +125,7 @@ public final class Bilinear {
                     .forEach(r -> blocks.add(
                             block(cohort, Term.CONSTANT, none, r, right.terms().get(r))));
         }
+        this.needs = blocks.stream().map(Block::needs).toList();
     }
 
     /** Such a term adds nothing, but zero times a missing cell is missing. Any block that it is in shows that. */
@@ -141,16 +142,14 @@ public final class Bilinear {
      * Gives the coefficients a perturbed run's rounding errors. Tables of whole numbers have none of their own, so digits that
      * cancel between the terms would otherwise be lost alike in every run.
      */
-    public void disturb(Rounding rounding) {
-        this.rounding = rounding;
-        UnaryOperator<LinearColumn[]> disturbed = lines ->
-                Arrays.stream(lines).map(line -> line.disturbed(rounding)).toArray(LinearColumn[]::new);
+    public void disturb(LineRounding errors) {
+        this.rounding = errors.rounding;
         blocks.replaceAll(block -> new Block(
                 block.needs,
                 block.leftTerm,
-                disturbed.apply(block.left),
+                errors.of(block.left),
                 block.rightTerm,
-                disturbed.apply(block.right),
+                errors.of(block.right),
                 block.swapped));
     }
 
@@ -186,7 +185,7 @@ public final class Bilinear {
 
     /** The tables that it needs, one for each pair of terms. */
     public List<Coverage> needs() {
-        return blocks.stream().map(Block::needs).toList();
+        return needs;
     }
 
     public Coverage largestNeed() {
@@ -292,7 +291,7 @@ public final class Bilinear {
         double[] cells = value.values();
         if (believedAZero) {
             return true;
-        } else if (Arrays.stream(cells).noneMatch(cell -> cell == 0)) {
+        } else if (!value.hasCell(0)) {
             return false;
         }
         return blocks.stream().anyMatch(block -> block.scalesUpAZero(cells, part));
@@ -357,8 +356,9 @@ public final class Bilinear {
             }
             if (sumOfSquares
                     && block.needs.key().left().equals(block.needs.key().right())) {
+                double[] ofLines = table.squaresWithoutCancellation(first);
                 for (int col = 0; col < leftCols; col++) {
-                    squares[col % cells.length] += table.squaresWithoutCancellation(first[col]);
+                    squares[col % cells.length] += ofLines[col];
                 }
             }
         }
@@ -370,6 +370,13 @@ public final class Bilinear {
                 balances[zero.cell()] += zero.size() + spreadsOfZeros.getOrDefault(pair, 0.0);
             }
         });
+        if (!rounding.isExact()) {
+            disturbWhatCancelled(cells, inexact, leftSizes, rightSizes);
+        }
+        return cells;
+    }
+
+    private void disturbWhatCancelled(double[] cells, double[] inexact, RowSizes leftSizes, RowSizes rightSizes) {
         double[] lefts = leftSizes.ofEachColumn();
         double[] rights = rightSizes.ofEachColumn();
         for (int i = 0; i < cells.length; i++) {
@@ -390,7 +397,6 @@ public final class Bilinear {
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
-        return cells;
     }
 
     /**
@@ -494,11 +500,19 @@ public final class Bilinear {
 
     private static BitSet columnsOf(LinearColumn[] lines) {
         BitSet columns = new BitSet();
+        // Columns come in long runs, and a run is set at once.
+        int from = 0;
+        int to = 0;
         for (LinearColumn line : lines) {
             for (int index : line.index()) {
-                columns.set(index);
+                if (index != to) {
+                    columns.set(from, to);
+                    from = index;
+                }
+                to = index + 1;
             }
         }
+        columns.set(from, to);
         // A table has at least one column on each side.
         if (columns.isEmpty()) {
             columns.set(0);

@@ -5,34 +5,35 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.RowCombination;
+import org.larkspur.kernels.dense.SymmetricProduct;
 
-/** The consortium's table of moments for two atoms, from which products of their linear forms are read. */
+/** The consortium's table of moments for two atoms, from which products of their linear forms are read. Not for several threads. */
 public final class GramTable {
     /** A zero that is scaled up by more is taken from the rows if it can be. Any other rests on a premise, or is refused. */
     static final double LARGEST_HARMLESS_SCALE = 0x1p80;
 
+    /** For a line of fewer columns, reading half the table saves nothing. */
+    private static final int FEWEST_FOR_A_TRIANGLE = 64;
+
     private final double[] cells;
 
-    /** Copies of cells that every product reads, and that lie far apart in the table. */
-    private final double[] lastRow;
-
-    private final double[] lastColumn;
-    private final double[] squares;
     private final BalancedCells balanced;
     private final int width;
-    private final Axis left;
-    private final Axis right;
     private final boolean symmetric;
-    private final boolean weighted;
-    private final TypicalCells[] leftCells;
-    private final TypicalCells[] rightCells;
+    private final TableSide left;
 
-    /** What the table tells of one column: how far its mean is from its pivot, and the rest as in {@link RowSizes.Size}. */
-    private record TypicalCells(double beyondPivot, double deviation, double balanced) {}
+    /** The very same object, if the table is its own transpose. */
+    private final TableSide right;
+
+    private final RecentLines<PlacedLines> onTheLeft;
+    private final RecentLines<PlacedLines> onTheRight;
+
+    /** A line's products with each of the table's columns, and the sizes of their terms that have a fractional coefficient. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Combination(double[] sums, double[] sizes) {}
 
     /** @param balances the size of the terms of each whole cell that has cancelled */
     public GramTable(Coverage coverage, MomentTable table, Optional<Matrix> balances) {
@@ -41,18 +42,52 @@ public final class GramTable {
                 coverage.key().weight().equals(RowExpr.ONE) && table.cells().isZero();
         this.cells = isEmpty ? table.cells().values() : usableCells(table);
         this.width = table.cells().cols();
-        this.left = Axis.of(coverage.left(), table.leftPivot());
-        this.right = Axis.of(coverage.right(), table.rightPivot());
         this.symmetric = coverage.key().left().equals(coverage.key().right());
-        this.lastRow = Arrays.copyOfRange(cells, left.ones() * width, cells.length);
-        this.lastColumn = new double[left.ones() + 1];
-        this.squares = new double[Math.min(left.ones(), right.ones())];
-        Arrays.setAll(lastColumn, at -> cells[at * width + right.ones()]);
-        Arrays.setAll(squares, at -> cells[at * width + at]);
         this.balanced = new BalancedCells(table.cells(), balances, symmetric);
-        this.weighted = !coverage.key().weight().equals(RowExpr.ONE);
-        this.leftCells = typicalCells(true, balances);
-        this.rightCells = typicalCells(false, balances);
+        this.left = side(coverage, table.leftPivot().values(), balances, true);
+        TableSide other = side(coverage, table.rightPivot().values(), balances, false);
+        boolean mirrored = symmetric && left.isLike(other);
+        this.right = mirrored ? left : other;
+        this.onTheLeft = placedOn(left);
+        this.onTheRight = mirrored ? onTheLeft : placedOn(right);
+    }
+
+    private static RecentLines<PlacedLines> placedOn(TableSide side) {
+        return new RecentLines<>(lines -> new PlacedLines(side, lines), 4 * side.ones());
+    }
+
+    private TableSide side(Coverage coverage, double[] pivot, Optional<Matrix> balances, boolean first) {
+        BitSet columns = first ? coverage.left() : coverage.right();
+        int[] position = new int[columns.length()];
+        for (int col = columns.nextSetBit(0), at = 0; col >= 0; col = columns.nextSetBit(col + 1)) {
+            position[col] = at++;
+        }
+        double weight = cells[cells.length - 1];
+        double[] sums = new double[pivot.length + 1];
+        double[] squares = new double[symmetric ? pivot.length : 0];
+        double[] deviations = new double[pivot.length];
+        double[] ofBalances = new double[pivot.length];
+        Arrays.setAll(squares, at -> cells[at * width + at]);
+        sums[pivot.length] = weight;
+        for (int at = 0; at < pivot.length; at++) {
+            int sum = first ? at * width + width - 1 : cells.length - width + at;
+            double beyondPivot = cells[sum] / weight;
+            sums[at] = cells[sum];
+            // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
+            deviations[at] = symmetric ? Math.sqrt(Math.abs(squares[at] / weight)) : beyondPivot;
+            double ofSigns = beyondPivot == 0 && pivot[at] == 0 && isBalanced(at, first) ? rootOfWeight() : 0;
+            ofBalances[at] =
+                    Math.max(ofSigns, balances.isPresent() ? balances.get().values()[sum] : 0);
+        }
+        boolean weighted = !coverage.key().weight().equals(RowExpr.ONE);
+        return new TableSide(position, pivot, sums, squares, deviations, ofBalances, weighted);
+    }
+
+    /** Of a column that adds up to exactly zero: whether its cells are not zeros, and no squares tell their size. */
+    private boolean isBalanced(int at, boolean first) {
+        return !symmetric
+                && IntStream.range(0, (first ? width : cells.length / width) - 1)
+                        .anyMatch(other -> Math.abs(cells[first ? at * width + other : other * width + at]) > 0);
     }
 
     /** A cell that is out of range is treated as withheld, so whatever needs it is taken from the rows. */
@@ -88,59 +123,73 @@ public final class GramTable {
      * @param sizesTerms whether the sink is also told the size of the terms that have a fractional coefficient
      */
     void contract(LinearColumn[] first, LinearColumn[] second, boolean diagonal, boolean sizesTerms, CellSink sink) {
-        if (symmetric && second.length < first.length) {
-            contract(
-                    second,
-                    first,
-                    diagonal,
-                    sizesTerms,
-                    (j, i, value, pivots, fractional) -> sink.add(i, j, value, pivots, fractional));
-            return;
-        }
-        double[] offsets = new double[second.length];
-        double[] terms = new double[second.length];
-        double[] norms = new double[second.length];
-        boolean[] fractions = new boolean[second.length];
-        double[] totals = new double[second.length];
-        for (int j = 0; j < second.length; j++) {
-            offsets[j] = right.offsetOf(second[j]);
-            terms[j] = right.termsOf(second[j]);
-            norms[j] = normOf(second[j]);
-            fractions[j] = right.hasFractions(second[j]);
-            totals[j] = dot(second[j], offsets[j], lastRow);
-        }
+        boolean turned = symmetric && second.length < first.length;
+        PlacedLines ones = onTheLeft.of(turned ? second : first);
+        PlacedLines others = onTheRight.of(turned ? first : second);
         RowCombination rows = new RowCombination(cells, width);
-        for (int i = 0; i < first.length; i++) {
-            rows.clear();
-            LinearColumn line = first[i];
-            for (int e = 0; e < line.index().length; e++) {
-                int at = left.position[line.index()[e]];
-                double coef = line.coef()[e];
-                // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap
-                // is NaN, on either side, and the columns' sums show the gaps.
-                if (coef != 0 || !Double.isFinite(cells[at * width + right.ones()])) {
-                    rows.add(at, coef, sizesTerms && !isWhole(coef));
-                }
-            }
-            double offset = left.offsetOf(line);
-            double ownTerms = left.termsOf(line);
-            double ownNorm = normOf(line);
-            boolean ownFractions = left.hasFractions(line);
-            rows.add(left.ones(), offset, false);
-            double[] sums = rows.sums();
-            double[] rounded = rows.sizes();
-            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
+        for (int i = 0; i < ones.lines.length; i++) {
+            LinearColumn line = ones.lines[i];
+            Optional<Combination> quick = sizesTerms ? fromTheTriangle(ones, i, others) : Optional.empty();
+            Combination product =
+                    quick.isPresent() ? quick.get() : fromTheRows(line, ones.offsets[i], sizesTerms, rows);
+            double[] sums = product.sums;
+            double ownSize = Math.abs(sums[right.ones()]) + ones.norms[i];
+            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : others.lines.length); j++) {
                 // The script's rows would each have been rounded at the size of their terms, alike or at random.
-                double pivots = terms[j] * (Math.abs(sums[right.ones()]) + ownNorm)
-                        + ownTerms * (Math.abs(totals[j]) + norms[j])
-                        + (sizesTerms ? roundedTerms(second[j], sums, rounded) : 0);
-                boolean fractional = ownFractions || fractions[j];
-                double value = dot(second[j], offsets[j], sums);
-                pivots +=
-                        value == 0 && line.slopes() != 0 && second[j].slopes() != 0 ? roundedTerms(line, second[j]) : 0;
-                sink.add(i, j, value, Double.isNaN(pivots) ? 0 : pivots, fractional);
+                double pivots = others.terms[j] * ownSize
+                        + ones.terms[i] * (Math.abs(others.totals[j]) + others.norms[j])
+                        + (sizesTerms ? others.roundedTerms(j, sums, product.sizes) : 0);
+                double value = others.dot(j, sums);
+                if (value == 0 && line.slopes() != 0 && others.lines[j].slopes() != 0) {
+                    pivots += roundedTerms(line, others.lines[j]);
+                }
+                boolean fractional = ones.fractions[i] || others.fractions[j];
+                sink.add(turned ? j : i, turned ? i : j, value, Double.isNaN(pivots) ? 0 : pivots, fractional);
             }
         }
+    }
+
+    private Combination fromTheRows(LinearColumn line, double offset, boolean sizesTerms, RowCombination rows) {
+        rows.clear();
+        for (int e = 0; e < line.index().length; e++) {
+            int at = left.position()[line.index()[e]];
+            double coef = line.coef()[e];
+            // Skipping a zero also skips any cell of its row that was withheld. But zero times a column with a gap
+            // is NaN, on either side, and the columns' sums show the gaps.
+            if (coef != 0 || !Double.isFinite(left.sums()[at])) {
+                rows.add(at, coef, sizesTerms && !PlacedLines.isWhole(coef));
+            }
+        }
+        rows.add(left.ones(), offset, false);
+        return new Combination(rows.sums(), rows.sizes());
+    }
+
+    /** The same in another order, and only where the other lines read it. Empty if that does not pay, or meets a withheld cell. */
+    @SuppressWarnings("ReferenceEquality")
+    private Optional<Combination> fromTheTriangle(PlacedLines ones, int i, PlacedLines others) {
+        LinearColumn line = ones.lines[i];
+        int from = Math.min(ones.from(), others.from());
+        int to = Math.max(ones.to(), others.to());
+        if (left != right || line.index().length < FEWEST_FOR_A_TRIANGLE || 2 * line.index().length < to - from) {
+            return Optional.empty();
+        }
+        double[] factors = new double[width];
+        double[] fractional = new double[width];
+        for (int e = 0; e < line.index().length; e++) {
+            int at = left.position()[line.index()[e]];
+            factors[at] += line.coef()[e];
+            fractional[at] += PlacedLines.isWhole(line.coef()[e]) ? 0 : Math.abs(line.coef()[e]);
+        }
+        SymmetricProduct product = new SymmetricProduct(cells, factors, fractional, from, to);
+        double[] sums = product.sums();
+        sums[right.ones()] = ones.totals[i];
+        for (int at = from; at < to; at++) {
+            sums[at] += ones.offsets[i] * right.sums()[at];
+            if (!Double.isFinite(sums[at])) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new Combination(sums, product.sizes()));
     }
 
     /**
@@ -150,9 +199,9 @@ public final class GramTable {
     private double roundedTerms(LinearColumn one, LinearColumn other) {
         double size = 0;
         for (int e = 0; e < one.index().length; e++) {
-            int row = left.position[one.index()[e]] * width;
+            int row = left.position()[one.index()[e]] * width;
             for (int f = 0; f < other.index().length; f++) {
-                double term = one.coef()[e] * other.coef()[f] * cells[row + right.position[other.index()[f]]];
+                double term = one.coef()[e] * other.coef()[f] * cells[row + right.position()[other.index()[f]]];
                 size += Double.isFinite(term) && term != Math.rint(term) ? Math.abs(term) : 0;
             }
         }
@@ -172,14 +221,15 @@ public final class GramTable {
         double[] sizes = new double[width];
         for (int i = 0; i < first.length && !balanced.isEmpty(); i++) {
             Arrays.fill(sizes, 0);
+            boolean any = false;
             for (int e = 0; e < first[i].index().length; e++) {
-                balanced.addRow(left.position[first[i].index()[e]], first[i].coef()[e], sizes);
+                any |= balanced.addRow(left.position()[first[i].index()[e]], first[i].coef()[e], sizes);
             }
-            for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
+            for (int j = diagonal ? i : 0; any && j < (diagonal ? i + 1 : second.length); j++) {
                 double size = 0;
                 for (int e = 0; e < second[j].index().length; e++) {
                     size += Math.abs(second[j].coef()[e])
-                            * sizes[right.position[second[j].index()[e]]];
+                            * sizes[right.position()[second[j].index()[e]]];
                 }
                 sink.add(i, j, Double.isFinite(size) ? size : 0);
             }
@@ -188,8 +238,7 @@ public final class GramTable {
 
     /** Whether a line's terms cancel in a typical row. The script has rounded each, and no table knows those errors. */
     boolean exposesRounding(LinearColumn[] first, LinearColumn[] second) {
-        return Arrays.stream(first).anyMatch(left::cancels)
-                || Arrays.stream(second).anyMatch(right::cancels);
+        return onTheLeft.of(first).cancels() || onTheRight.of(second).cancels();
     }
 
     /**
@@ -197,10 +246,8 @@ public final class GramTable {
      * up. The script scales first, so its terms need not have vanished.
      */
     boolean mayHaveVanished(LinearColumn[] first, LinearColumn[] second, boolean diagonal) {
-        double[] lefts = new double[first.length];
-        double[] rights = new double[second.length];
-        Arrays.setAll(lefts, i -> scaleOf(first[i], left, lastColumn));
-        Arrays.setAll(rights, j -> scaleOf(second[j], right, lastRow));
+        double[] lefts = onTheLeft.of(first).scales;
+        double[] rights = onTheRight.of(second).scales;
         for (int i = 0; i < first.length; i++) {
             for (int j = diagonal ? i : 0; j < (diagonal ? i + 1 : second.length); j++) {
                 if (lefts[i] * rights[j] > LARGEST_HARMLESS_SCALE && meetOnlyInZeros(first[i], second[j])) {
@@ -211,44 +258,15 @@ public final class GramTable {
         return false;
     }
 
-    /** Zero for a line whose columns are all zeros or constants, of which nothing can have vanished. */
-    private double scaleOf(LinearColumn line, Axis axis, double[] sums) {
-        double largest = 0;
-        for (int col : line.index()) {
-            largest = Math.max(largest, Math.abs(sums[axis.position[col]]));
-        }
-        double slopes = line.slopes();
-        return largest == 0 || slopes == 0 ? 0 : Math.max(1, slopes) * (weighted ? Math.max(1, largest) : 1);
-    }
-
     private boolean meetOnlyInZeros(LinearColumn one, LinearColumn other) {
         return Arrays.stream(one.index())
                 .allMatch(row -> Arrays.stream(other.index())
-                        .allMatch(col -> cells[left.position[row] * width + right.position[col]] == 0));
+                        .allMatch(col -> cells[left.position()[row] * width + right.position()[col]] == 0));
     }
 
     /** @param first whether the lines are over the table's left atom */
     RowSizes.Size[] sizesOf(LinearColumn[] lines, boolean first) {
-        Axis axis = first ? left : right;
-        TypicalCells[] typical = first ? leftCells : rightCells;
-        RowSizes.Size[] sizes = new RowSizes.Size[lines.length];
-        for (int i = 0; i < lines.length; i++) {
-            LinearColumn line = lines[i];
-            double added = Math.abs(line.offset());
-            double mean = axis.offsetOf(line);
-            double spread = 0;
-            double balanced = 0;
-            for (int e = 0; e < line.index().length; e++) {
-                int at = axis.position[line.index()[e]];
-                double beyondPivot = typical[at].beyondPivot;
-                added += line.mass()[e] * Math.abs(axis.pivot[at] + beyondPivot - line.shift()[e]);
-                mean += line.coef()[e] * beyondPivot;
-                spread += Math.abs(line.coef()[e] * typical[at].deviation);
-                balanced += Math.abs(line.coef()[e]) * typical[at].balanced;
-            }
-            sizes[i] = new RowSizes.Size(added, mean, spread, balanced);
-        }
-        return sizes;
+        return (first ? onTheLeft : onTheRight).of(lines).sizes;
     }
 
     /** Terms of random signs add up to so many times the size of one. */
@@ -256,115 +274,8 @@ public final class GramTable {
         return Math.sqrt(Math.abs(cells[cells.length - 1]));
     }
 
-    private TypicalCells[] typicalCells(boolean first, Optional<Matrix> balances) {
-        TypicalCells[] typical = new TypicalCells[(first ? left : right).ones()];
-        double weight = cells[cells.length - 1];
-        for (int at = 0; at < typical.length; at++) {
-            int sum = first ? at * width + right.ones() : left.ones() * width + at;
-            double beyondPivot = cells[sum] / weight;
-            // Without squares: a pivot is a few deviations from the mean at most, and mostly nearer.
-            double deviation = symmetric ? Math.sqrt(Math.abs(cells[at * width + at] / weight)) : beyondPivot;
-            double ofSigns = beyondPivot == 0 && isBalanced(at, first) ? rootOfWeight() : 0;
-            double told = balances.isPresent() ? balances.get().values()[sum] : 0;
-            typical[at] = new TypicalCells(beyondPivot, deviation, Math.max(ofSigns, told));
-        }
-        return typical;
-    }
-
-    /** Of a column that adds up to its pivot exactly: whether that is zero although its cells are not, and no squares tell their size. */
-    private boolean isBalanced(int at, boolean first) {
-        return !symmetric
-                && (first ? left : right).pivot[at] == 0
-                && IntStream.range(0, (first ? right : left).ones())
-                        .anyMatch(other -> Math.abs(cells[first ? at * width + other : other * width + at]) > 0);
-    }
-
-    /** What a line's sum of squares would be if its parts did not cancel each other. */
-    double squaresWithoutCancellation(LinearColumn line) {
-        double offset = left.offsetOf(line);
-        double sum = offset * offset * Math.abs(cells[cells.length - 1]);
-        for (int e = 0; e < line.index().length; e++) {
-            int at = left.position[line.index()[e]];
-            sum += line.coef()[e] * line.coef()[e] * Math.abs(squares[at]);
-        }
-        return sum;
-    }
-
-    /** Roughly, and zero where the table does not tell. */
-    private double normOf(LinearColumn line) {
-        double squares = symmetric ? squaresWithoutCancellation(line) : 0;
-        return Double.isFinite(squares) ? Math.sqrt(squares) : 0;
-    }
-
-    /** As {@code value % 1 == 0}, which is slow. */
-    private static boolean isWhole(double value) {
-        return value - Math.rint(value) == 0;
-    }
-
-    /** Where they cancel, what is left is a few of their last places. It may well be the same under a perturbed run's coefficients. */
-    private double roundedTerms(LinearColumn line, double[] sums, double[] roundedInSums) {
-        double size = 0;
-        for (int e = 0; e < line.index().length; e++) {
-            int at = right.position[line.index()[e]];
-            double coef = line.coef()[e];
-            size += Math.abs(coef) * Math.max(roundedInSums[at], isWhole(coef) ? 0 : Math.abs(sums[at]));
-        }
-        return Double.isFinite(size) ? size : 0;
-    }
-
-    private double dot(LinearColumn line, double offset, double[] sums) {
-        double sum = 0;
-        for (int e = 0; e < line.index().length; e++) {
-            sum += line.coef()[e] * sums[right.position[line.index()[e]]];
-        }
-        return sum + offset * sums[right.ones()];
-    }
-
-    /** One side of the table: where each of the atom's columns is, and the pivot that was taken off it. */
-    private record Axis(int[] position, double[] pivot) {
-        static Axis of(BitSet columns, Matrix pivot) {
-            int[] position = new int[columns.length()];
-            int[] covered = columns.stream().toArray();
-            for (int at = 0; at < covered.length; at++) {
-                position[covered[at]] = at;
-            }
-            return new Axis(position, pivot.values());
-        }
-
-        int ones() {
-            return pivot.length;
-        }
-
-        boolean cancels(LinearColumn line) {
-            return SafeRange.cancels(offsetOf(line), termsOf(line));
-        }
-
-        /** The size of what is added up, and so rounded, in a row that equals the pivots. */
-        double termsOf(LinearColumn line) {
-            double terms = Math.abs(line.offset());
-            for (int e = 0; e < line.index().length; e++) {
-                terms += Math.abs(line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]));
-            }
-            return terms;
-        }
-
-        /** Whether a row that equals the pivots has fractions in the line's columns, or in its value. */
-        boolean hasFractions(LinearColumn line) {
-            for (int col : line.index()) {
-                if (!isWhole(pivot[position[col]])) {
-                    return true;
-                }
-            }
-            return !isWhole(offsetOf(line));
-        }
-
-        /** The line's value in a row that equals the pivots. */
-        double offsetOf(LinearColumn line) {
-            double offset = line.offset();
-            for (int e = 0; e < line.index().length; e++) {
-                offset += line.coef()[e] * (pivot[position[line.index()[e]]] - line.shift()[e]);
-            }
-            return offset;
-        }
+    /** What each line's sum of squares would be if its parts did not cancel each other. */
+    double[] squaresWithoutCancellation(LinearColumn[] lines) {
+        return onTheLeft.of(lines).squares;
     }
 }

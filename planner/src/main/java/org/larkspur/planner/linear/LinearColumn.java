@@ -24,6 +24,15 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
         return new LinearColumn(new int[] {index}, new double[] {1}, new double[] {1}, new double[] {0}, 0);
     }
 
+    /** With one for each line's offset. */
+    static long coefficientsOf(LinearColumn[] lines) {
+        long count = lines.length;
+        for (LinearColumn line : lines) {
+            count += line.index.length;
+        }
+        return count;
+    }
+
     boolean isUnscaled() {
         return index.length == 1 && Math.abs(coef[0]) == 1;
     }
@@ -63,9 +72,11 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
     /** Multiplies or divides by a constant. */
     LinearColumn scaled(BinaryOp function, double value) {
         double[] scaled = new double[coef.length];
-        Arrays.setAll(scaled, i -> function.apply(coef[i], value));
         double[] scaledMass = new double[mass.length];
-        Arrays.setAll(scaledMass, i -> function.apply(mass[i], Math.abs(value)));
+        for (int i = 0; i < scaled.length; i++) {
+            scaled[i] = function.apply(coef[i], value);
+            scaledMass[i] = function.apply(mass[i], Math.abs(value));
+        }
         return new LinearColumn(index, scaled, scaledMass, shift, function.apply(offset, value));
     }
 
@@ -92,9 +103,7 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
     /** The sum of the lines, each times its weight. */
     static LinearColumn sum(LinearColumn[] lines, IntToDoubleFunction weight, int atomCols) {
         int[] slot = new int[atomCols];
-        int most = Math.min(
-                atomCols,
-                Arrays.stream(lines).mapToInt(line -> line.index.length).sum());
+        int most = (int) Math.min(atomCols, coefficientsOf(lines) - lines.length);
         int[] index = new int[most];
         double[] coef = new double[most];
         double[] mass = new double[most];

@@ -129,9 +129,7 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
     long coefficients() {
         long count = 0;
         for (LinearColumn[] lines : terms.values()) {
-            for (LinearColumn line : lines) {
-                count += line.coef().length + 1;
-            }
+            count += LinearColumn.coefficientsOf(lines);
         }
         return count;
     }

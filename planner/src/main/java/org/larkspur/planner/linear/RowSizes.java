@@ -1,9 +1,7 @@
 package org.larkspur.planner.linear;
 
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * For each column of one side of a {@link Bilinear}: how many times larger what the script adds up in a row is than the result.
@@ -34,14 +32,21 @@ final class RowSizes {
 
     /** A term may be in several tables. The one with its squares knows its spread best. */
     void add(Term term, Size[] sizes, boolean fromSquares) {
-        Arrays.setAll(balanced, col -> Math.max(balanced[col], sizes[col].balanced));
+        for (int col = 0; col < cols; col++) {
+            balanced[col] = Math.max(balanced[col], sizes[col].balanced);
+        }
         if (fromSquares || !terms.containsKey(term)) {
             terms.put(term, sizes);
         }
     }
 
     double[] ofEachColumn() {
-        return IntStream.range(0, cols).mapToDouble(col -> excess(col, col + 1)).toArray();
+        Size[][] all = terms.values().toArray(Size[][]::new);
+        double[] excesses = new double[cols];
+        for (int col = 0; col < cols; col++) {
+            excesses[col] = excess(all, col, col + 1);
+        }
+        return excesses;
     }
 
     /** A balanced column takes the other side's level out of their product, but not the rounding of each row at that level. */
@@ -59,15 +64,15 @@ final class RowSizes {
     }
 
     double ofAllColumns() {
-        return excess(0, cols);
+        return excess(terms.values().toArray(Size[][]::new), 0, cols);
     }
 
-    private double excess(int from, int to) {
+    private static double excess(Size[][] terms, int from, int to) {
         double added = 0;
         double left = 0;
         for (int col = from; col < to; col++) {
             double mean = 0;
-            for (Size[] sizes : terms.values()) {
+            for (Size[] sizes : terms) {
                 added += sizes[col].added;
                 left += sizes[col].spread;
                 mean += sizes[col].mean;

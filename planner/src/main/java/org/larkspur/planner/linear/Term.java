@@ -15,6 +15,9 @@ record Term(RowExpr atom, List<RowExpr> weights) {
     static final Term CONSTANT = new Term(RowExpr.ONE, List.of());
 
     Term weightedBy(List<RowExpr> more) {
+        if (more.isEmpty()) {
+            return this;
+        }
         return new Term(
                 atom,
                 Stream.concat(weights.stream(), more.stream())
