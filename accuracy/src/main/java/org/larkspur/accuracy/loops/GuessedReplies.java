@@ -34,10 +34,15 @@ final class GuessedReplies implements LoopReplies, EvaluatedPath {
     /** Gradients that owe nothing to the data. They shrink, so that a loop which waits for that ends. */
     static GuessedReplies madeUp() {
         return new GuessedReplies(
-                (point, asked) -> new SplittableRandom(point)
-                        .doubles(asked.length, 1, 2)
-                        .map(cell -> cell * 0x1p20 * Math.pow(FALL, point))
-                        .toArray(),
+                (point, asked) -> {
+                    double size = 0x1p20 * Math.pow(FALL, point);
+                    SplittableRandom random = new SplittableRandom(point);
+                    double[] gradient = new double[asked.length];
+                    for (int cell = 0; cell < gradient.length; cell++) {
+                        gradient[cell] = size * random.nextDouble(1, 2);
+                    }
+                    return gradient;
+                },
                 0x1p20);
     }
 

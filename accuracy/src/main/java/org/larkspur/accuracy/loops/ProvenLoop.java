@@ -118,10 +118,10 @@ public final class ProvenLoop {
     private Outcome guessAndProve() throws InterruptedException {
         Matrix start = traced.start();
         PathGuesser guesser = new PathGuesser(
-                gradient -> {
+                new TrialDescent(traced.recognition(), gradient -> {
                     AskedPoints asked = rehearse(guessing(gradient));
                     return asked.rows(asked.turns());
-                },
+                }),
                 survey.moments(),
                 start.values(),
                 SHARE_OF_ROOM * roomWithin(tolerance));

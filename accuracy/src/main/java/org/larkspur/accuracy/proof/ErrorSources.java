@@ -14,14 +14,29 @@ import org.larkspur.algebra.fragment.PathPoints;
 final class ErrorSources {
     private double[] lengths = new double[64];
     private int count;
+    private int added;
+    private final boolean numbersRoundings;
     private final List<Integer> gradients = new ArrayList<>();
 
     /** The cells that some factor treats otherwise than the first cell, as a penalty that spares the intercept does. */
     private BitSet secondGroup = new BitSet();
 
-    /** Returns the new source's number. */
+    /** @param numbersRoundings if not, a {@link LinearError} has only the multiples of gradients, and is several times shorter */
+    ErrorSources(boolean numbersRoundings) {
+        this.numbersRoundings = numbersRoundings;
+    }
+
+    /** Returns the number of a rounding's new source, or -1 if it gets none. */
     int add(double length) {
+        return add(length, numbersRoundings);
+    }
+
+    private int add(double length, boolean numbered) {
         Unproved.unless(Double.isFinite(length), "its values or their errors are not finite");
+        added++;
+        if (!numbered) {
+            return -1;
+        }
         lengths = count < lengths.length ? lengths : Arrays.copyOf(lengths, 2 * count);
         lengths[count] = length;
         return count++;
@@ -30,11 +45,16 @@ final class ErrorSources {
     int addGradient(double length) {
         Unproved.unless(turns() < PathPoints.MOST, "it may have more than " + PathPoints.MOST + " turns");
         gradients.add(count);
-        return add(length);
+        return add(length, true);
     }
 
     int ofGradient(int turn) {
         return gradients.get(turn);
+    }
+
+    /** With or without a number. */
+    int added() {
+        return added;
     }
 
     int count() {

@@ -76,13 +76,26 @@ final class LinearError {
         for (int group = 0; group < ofGroups.length; group++) {
             double[] own = in(group);
             double[] theirs = other.in(group);
-            double sum = 0;
-            for (int source = 0; source < Math.max(own.length, theirs.length); source++) {
-                double taken = source < theirs.length ? factor * theirs[source] : 0;
-                sum += Math.abs((source < own.length ? own[source] : 0) - taken) * lengths[source];
-            }
-            ofGroups[group] = sum;
+            ofGroups[group] = distance(own, factor, theirs, lengths);
         }
         return ofGroups.length == 1 ? ofGroups[0] : Math.hypot(ofGroups[0], ofGroups[1]);
+    }
+
+    /** In four sums, so that no addition waits for the one before. */
+    private static double distance(double[] own, double factor, double[] theirs, double[] lengths) {
+        double[] other = factor == 0 ? own : theirs;
+        double s0 = 0, s1 = 0, s2 = 0, s3 = 0;
+        int at = 0;
+        for (int end = Math.min(own.length, other.length) - 3; at < end; at += 4) {
+            s0 += Math.abs(own[at] - factor * other[at]) * lengths[at];
+            s1 += Math.abs(own[at + 1] - factor * other[at + 1]) * lengths[at + 1];
+            s2 += Math.abs(own[at + 2] - factor * other[at + 2]) * lengths[at + 2];
+            s3 += Math.abs(own[at + 3] - factor * other[at + 3]) * lengths[at + 3];
+        }
+        for (; at < Math.max(own.length, other.length); at++) {
+            s0 += Math.abs((at < own.length ? own[at] : 0) - (at < other.length ? factor * other[at] : 0))
+                    * lengths[at];
+        }
+        return s0 + s1 + s2 + s3;
     }
 }

@@ -8,7 +8,7 @@ public abstract sealed class LoopErrors permits Recognition, DescentBound {
     /** The roundings of one turn of the usual spellings are far fewer. Each adds to the work of all later ones. */
     static final int MOST_SOURCES_IN_A_TURN = 32;
 
-    final ErrorSources sources = new ErrorSources();
+    final ErrorSources sources = new ErrorSources(this instanceof DescentBound);
 
     /**
      * Coefficients that the script has sent to the sites.

@@ -184,7 +184,7 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
 
     private Vector bounded(Matrix result, LinearError error, double byOperands) {
         Unproved.unless(
-                sources.count() <= LoopErrors.MOST_SOURCES_IN_A_TURN * (sources.turns() + 8),
+                sources.added() <= LoopErrors.MOST_SOURCES_IN_A_TURN * (sources.turns() + 8),
                 "it does too much with each gradient");
         double proven = sources.turns() == 0 ? byOperands : turns.radiusOf(error);
         return new Vector(result, error, proven < byOperands ? proven : byOperands);

@@ -22,10 +22,16 @@ public final class Recognition extends LoopErrors {
     private Recurrence.Expectation expected;
     private double largestStep;
     private double totalStep;
+    private final List<Double> steps = new ArrayList<>();
 
     public Recurrence recurrence() {
         Unproved.unless(expected != null, "it has too few turns");
         return expected.rule();
+    }
+
+    /** The one that led to the point of this turn, counted from 0. */
+    public double stepTo(int turn) {
+        return steps.get(turn);
     }
 
     double largestStep() {
@@ -60,6 +66,7 @@ public final class Recognition extends LoopErrors {
                 .plus(-1, expected.coasting());
         largestStep = Math.max(largestStep, step);
         totalStep += step;
+        steps.add(step);
         for (int group = 0; group < unexplained.groups(); group++) {
             for (int earlier = 0; earlier < turn; earlier++) {
                 double multiple = unexplained.multipleOf(sources.ofGradient(earlier), group);

@@ -21,7 +21,7 @@ public record Recurrence(double momentum, boolean nesterov, List<Double> ridges)
     }
 
     /** The share of a step that the next point takes again. */
-    double lookahead() {
+    public double lookahead() {
         return nesterov ? momentum : 0;
     }
 
