@@ -1,7 +1,6 @@
 package org.larkspur.accuracy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -88,7 +87,12 @@ final class NoisyAggregates {
     }
 
     private static boolean isOneRounding(double[] values) {
-        return values.length > 1 && Arrays.stream(values).allMatch(cell -> Math.abs(cell) == Math.abs(values[0]));
+        for (double cell : values) {
+            if (Math.abs(cell) != Math.abs(values[0])) {
+                return false;
+            }
+        }
+        return values.length > 1;
     }
 
     boolean hasZerosOf(NoisyAggregates other) {

@@ -50,6 +50,7 @@ final class RangeVerification {
     private final ReplySource source;
     private final AggregateHistory history = new AggregateHistory();
     private PlannedRun own;
+    private Rounding ofOwn = Rounding.NONE;
 
     /** Of the last replay, as far as it got. */
     private List<Fork> forks = List.of();
@@ -58,7 +59,12 @@ final class RangeVerification {
     private boolean leftAHazardUnchecked;
 
     /** Leaves every value as it is. */
-    private record Ranged(Optional<RangeObserver> ranges) implements Rounding {
+    private record Ranged(Optional<RangeObserver> ranges, Rounding replayed) implements Rounding {
+        @Override
+        public <T> T decompose(Class<T> kind, Function<Matrix, T> decomposition, Matrix input) {
+            return replayed.decompose(kind, decomposition, input);
+        }
+
         @Override
         public double disturb(double value, double magnitude) {
             return value;
@@ -97,6 +103,7 @@ final class RangeVerification {
         PlannedRun run = start.apply(rounding);
         if (rounding.isExact()) {
             own = run;
+            ofOwn = rounding;
             return run.through(history.ofOwnRun());
         }
         return rounding instanceof CentralRounding centre && centre.followsTheScript()
@@ -310,7 +317,8 @@ final class RangeVerification {
 
     /** Empty if it does not get to the end, since the history is full, or the ranges take it over a run's limits. */
     private Optional<Progress.Finished> replay(RangeObserver ranges) {
-        Execution execution = start.apply(new Ranged(Optional.of(ranges))).unplanned();
+        Execution execution =
+                start.apply(new Ranged(Optional.of(ranges), ofOwn)).unplanned();
         try {
             while (true) {
                 switch (execution.advance()) {

@@ -91,11 +91,12 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
     /** The sum as another order of adding might have given it. */
     Matrix disturbed(Rounding rounding) {
         double[] cells = new double[magnitudes.length];
-        Arrays.setAll(
-                cells, i -> rounding.ofCell(i / sum.cols(), i % sum.cols()).disturb(sum.values()[i], magnitudes[i]));
-        for (int i = 0; i < cells.length; i++) {
-            if (Double.isInfinite(magnitudes[i]) && !rounding.isExact()) {
-                cells[i] = SafeRange.otherOverflow(cells[i]);
+        for (int row = 0, at = 0; row < sum.rows(); row++) {
+            for (int col = 0; col < sum.cols(); col++, at++) {
+                cells[at] = rounding.ofCell(row, col).disturb(sum.values()[at], magnitudes[at]);
+                if (Double.isInfinite(magnitudes[at]) && !rounding.isExact()) {
+                    cells[at] = SafeRange.otherOverflow(cells[at]);
+                }
             }
         }
         return new Matrix(sum.rows(), sum.cols(), cells);

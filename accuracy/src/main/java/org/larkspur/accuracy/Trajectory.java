@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.larkspur.language.SolverLoop;
 import org.larkspur.language.SwingingCells;
 import org.larkspur.language.Waypoints;
 
@@ -32,9 +34,15 @@ final class Trajectory {
         return cells;
     }
 
-    /** Whether the other run has been far from anywhere that this one was. */
-    boolean wasLeftBy(Trajectory other) {
-        return waypoints.wereLeftBy(other.waypoints) || cells.wereLeftBy(other.cells);
+    /** Whether on these lines the other run has been far from anywhere that this one was. */
+    boolean wasLeftBy(Trajectory other, IntPredicate lines) {
+        return waypoints.wereLeftBy(other.waypoints, lines) || cells.wereLeftBy(other.cells, lines);
+    }
+
+    /** Whether the runs were apart only on their ways to the solution that both have reached. */
+    boolean partedOnlyWithin(SolverLoop loop, Trajectory other) {
+        return waypoints.convergedWith(other.waypoints, loop)
+                && !wasLeftBy(other, line -> !loop.lines().contains(line));
     }
 
     /** Whether some cell may have stayed on the same side of a discontinuity in both runs by chance alone. */

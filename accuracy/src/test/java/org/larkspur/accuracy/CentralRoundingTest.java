@@ -10,9 +10,11 @@ class CentralRoundingTest {
     void onlyARunThatWatchesItsLoopsNotesThem() {
         Trajectory own = chaosInASmallCell(0.3, true);
 
-        assertThat(own.wasLeftBy(chaosInASmallCell(0.3, true))).isFalse();
-        assertThat(own.wasLeftBy(chaosInASmallCell(Math.nextUp(0.3), true))).isTrue();
-        assertThat(own.wasLeftBy(chaosInASmallCell(Math.nextUp(0.3), false))).isFalse();
+        assertThat(own.wasLeftBy(chaosInASmallCell(0.3, true), _ -> true)).isFalse();
+        assertThat(own.wasLeftBy(chaosInASmallCell(Math.nextUp(0.3), true), _ -> true))
+                .isTrue();
+        assertThat(own.wasLeftBy(chaosInASmallCell(Math.nextUp(0.3), false), _ -> true))
+                .isFalse();
     }
 
     private static Trajectory chaosInASmallCell(double start, boolean watched) {

@@ -1,11 +1,15 @@
 package org.larkspur.algebra;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Objects;
 
 /**
  * A SHA-256 over an operator and its inputs. Together with a data version it is a value's cache key, and the name of
@@ -35,64 +39,92 @@ public record Lineage(long a, long b, long c, long d) implements Comparable<Line
 
     /** Every variable-length part is preceded by its length, so that no two recipes hash the same bytes. */
     public static final class Builder {
-        private static final MessageDigest PROTOTYPE = Sha256.begin();
+
+        private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
         private static final int CHUNK_BYTES = 4096;
 
-        private final MessageDigest digest;
-        private final ByteBuffer word = ByteBuffer.allocate(4 * Long.BYTES);
+        /** Those that the thread's last hash has left, or null while a builder has them. */
+        private static final ThreadLocal<Tools> SPARE = new ThreadLocal<>();
 
-        private Builder() {
-            try {
-                digest = (MessageDigest) PROTOTYPE.clone();
-            } catch (CloneNotSupportedException e) {
-                throw new AssertionError(e);
-            }
+        private static final class Tools {
+            final MessageDigest digest = Sha256.begin();
+            final ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            final DoubleBuffer doubles = chunk.asDoubleBuffer();
         }
 
+        /** Most hashes are of so few bytes that the digest gets them all at once. */
+        private final byte[] waiting = new byte[128];
+
+        private int length;
+        private Tools tools;
+
+        private Builder() {}
+
         public Builder add(long value) {
-            digest.update(word.clear().putLong(value).flip());
+            if (length + Long.BYTES > waiting.length) {
+                flush();
+            }
+            WORDS.set(waiting, length, value);
+            length += Long.BYTES;
             return this;
         }
 
         public Builder add(String text) {
             byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-            add(bytes.length).digest.update(bytes);
-            return this;
+            return add(bytes.length).append(bytes);
         }
 
         public Builder add(Lineage input) {
-            digest.update(word.clear()
-                    .putLong(input.a)
-                    .putLong(input.b)
-                    .putLong(input.c)
-                    .putLong(input.d)
-                    .flip());
-            return this;
+            return add(input.a).add(input.b).add(input.c).add(input.d);
         }
 
         public Builder add(int[] values) {
             ByteBuffer bytes =
                     ByteBuffer.allocate(values.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
             bytes.asIntBuffer().put(values);
-            add(values.length).digest.update(bytes);
-            return this;
+            return add(values.length).append(bytes.array());
         }
 
         public Builder add(double[] values) {
-            add(values.length);
-            int step = Math.min(values.length, CHUNK_BYTES / Double.BYTES);
-            ByteBuffer chunk = ByteBuffer.allocate(step * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            for (int from = 0; from < values.length; from += step) {
-                int count = Math.min(step, values.length - from);
-                chunk.asDoubleBuffer().put(values, from, count);
-                digest.update(chunk.array(), 0, count * Double.BYTES);
+            add(values.length).flush();
+            for (int from = 0; from < values.length; from += tools.doubles.capacity()) {
+                int count = Math.min(tools.doubles.capacity(), values.length - from);
+                tools.doubles.put(0, values, from, count);
+                tools.digest.update(tools.chunk.array(), 0, count * Double.BYTES);
             }
             return this;
         }
 
+        private Builder append(byte[] bytes) {
+            if (length + bytes.length > waiting.length) {
+                flush();
+                tools.digest.update(bytes);
+            } else {
+                System.arraycopy(bytes, 0, waiting, length, bytes.length);
+                length += bytes.length;
+            }
+            return this;
+        }
+
+        private void flush() {
+            if (tools == null) {
+                tools = Objects.requireNonNullElseGet(SPARE.get(), Tools::new);
+                SPARE.set(null);
+            }
+            tools.digest.update(waiting, 0, length);
+            length = 0;
+        }
+
         public Lineage build() {
-            ByteBuffer hash = ByteBuffer.wrap(digest.digest());
-            return new Lineage(hash.getLong(), hash.getLong(), hash.getLong(), hash.getLong());
+            flush();
+            byte[] hash = tools.digest.digest();
+            SPARE.set(tools);
+            tools = null;
+            return new Lineage(wordOf(hash, 0), wordOf(hash, 1), wordOf(hash, 2), wordOf(hash, 3));
+        }
+
+        private static long wordOf(byte[] hash, int number) {
+            return (long) WORDS.get(hash, number * Long.BYTES);
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.larkspur.algebra;
 
-import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -23,7 +22,12 @@ public final class SafeRange {
     }
 
     public static boolean containsAll(Matrix cells) {
-        return Arrays.stream(cells.values()).allMatch(SafeRange::contains);
+        for (double cell : cells.values()) {
+            if (!contains(cell)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Of a dot product whose terms' magnitudes overflow: whether its factors are finite, and its terms have both signs. */

@@ -2,6 +2,7 @@ package org.larkspur.language;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -30,4 +31,9 @@ public interface Execution {
 
     /** In a run that carries ranges: what its instructions have been given so far. */
     Operands operands();
+
+    /** The script's only loop, if it is of that kind. */
+    default Optional<SolverLoop> solverLoop() {
+        return Optional.empty();
+    }
 }

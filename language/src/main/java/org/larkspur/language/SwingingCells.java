@@ -2,6 +2,7 @@ package org.larkspur.language;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -84,7 +85,7 @@ public final class SwingingCells {
     }
 
     /** Whether in some cell the other run has been far from anywhere that this one was. */
-    public boolean wereLeftBy(SwingingCells other) {
-        return waypoints.wereLeftBy(other.waypoints);
+    public boolean wereLeftBy(SwingingCells other, IntPredicate lines) {
+        return waypoints.wereLeftBy(other.waypoints, lines);
     }
 }

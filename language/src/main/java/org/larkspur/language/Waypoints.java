@@ -2,8 +2,10 @@ package org.larkspur.language;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 
@@ -27,6 +29,7 @@ public final class Waypoints {
     /** A perturbed run may disturb a whole sum, and must still leave out the same values. */
     private static final double NEARLY_WHOLE = 0x1p-46;
 
+    private static final double CONVERGED = 1e-9;
     private static final int MOST_OF_AN_OPERATION = 2048;
     private static final int MOST_IN_ALL = 1 << 17;
 
@@ -51,6 +54,8 @@ public final class Waypoints {
         private long turns;
         private double largest;
         private double lately;
+        private double lastSize;
+        private double lastProjection;
 
         /** Returns how many points were added. */
         private int add(double projection) {
@@ -130,6 +135,8 @@ public final class Waypoints {
             squares += Double.isFinite(cell) ? cell * cell : 0;
         }
         noted += its.add(projection);
+        its.lastProjection = projection;
+        its.lastSize = Math.sqrt(squares);
         its.largest = Math.max(its.largest, Math.sqrt(squares));
         its.lately = Math.max(its.lately / 2, Math.sqrt(squares));
         if (its.count > roomOfEach) {
@@ -147,9 +154,27 @@ public final class Waypoints {
         return Math.abs(value - Math.rint(value)) <= NEARLY_WHOLE * Math.abs(value);
     }
 
-    /** Whether the other run has been far from anywhere that this one was. */
-    public boolean wereLeftBy(Waypoints other) {
+    /** Whether the loop's direction has vanished in both runs, and each of its vectors has ended at the same place in both. */
+    public boolean convergedWith(Waypoints other, SolverLoop loop) {
+        List<Operation> steps = series.keySet().stream()
+                .filter(step -> step.cells > 1 && loop.lines().contains(step.line))
+                .toList();
+        return steps.stream().anyMatch(step -> step.line == loop.lineOfDirection())
+                && steps.stream().allMatch(step -> {
+                    Series own = series.get(step);
+                    Series theirs = other.series.get(step);
+                    return theirs != null
+                            && (step.line == loop.lineOfDirection()
+                                            ? Math.max(own.lastSize, theirs.lastSize)
+                                            : Math.abs(own.lastProjection - theirs.lastProjection))
+                                    <= CONVERGED * own.largest;
+                });
+    }
+
+    /** Whether on these lines the other run has been far from anywhere that this one was. */
+    public boolean wereLeftBy(Waypoints other, IntPredicate lines) {
         return series.entrySet().stream()
+                .filter(own -> lines.test(own.getKey().line))
                 .anyMatch(own -> other.series.containsKey(own.getKey())
                         && isLeftBy(own.getValue(), other.series.get(own.getKey())));
     }

@@ -18,6 +18,7 @@ import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
+import org.larkspur.language.SolverLoop;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.physical.Aggregate;
@@ -137,6 +138,10 @@ public final class PlannedRun {
     /** What can be asked as it was written in place of an aggregate that spans groups of sites. Any other has no parts. */
     public List<Fragment> sumsOfParts(Fragment aggregate) {
         return lowering.sumsOfParts(aggregate);
+    }
+
+    public Optional<SolverLoop> solverLoop() {
+        return execution.solverLoop();
     }
 
     /** The plan that it follows at present. It changes when the data decides a size. */

@@ -22,7 +22,12 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
 
     /** Whether it can be joined to another dataset. */
     public boolean hasKeys() {
-        return holdings.stream().allMatch(Holding::hasKeys);
+        for (int i = 0; i < holdings.size(); i++) {
+            if (!holdings.get(i).hasKeys()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public int cols() {
@@ -30,7 +35,11 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
     }
 
     public long rows() {
-        return holdings.stream().mapToLong(Holding::rows).sum();
+        long rows = 0;
+        for (int i = 0; i < holdings.size(); i++) {
+            rows += holdings.get(i).rows();
+        }
+        return rows;
     }
 
     public List<SiteId> sites() {
@@ -62,7 +71,8 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
 
     /** Whether the two datasets describe the same borrowers, wherever they are held. */
     public boolean hasKeysOf(FederationMap other) {
-        return dataset.equals(other.dataset) || (hasKeys() && rows() == other.rows() && keys().equals(other.keys()));
+        return dataset.equals(other.dataset)
+                || (hasKeys() && rows() == other.rows() && (liesWith(other) || keys().equals(other.keys())));
     }
 
     /** Whether each borrower's rows of the two datasets are at one site. */

@@ -14,13 +14,17 @@ import org.larkspur.algebra.id.DatasetName;
  */
 public record Cohort(DatasetName base, List<RowExpr> filters) {
     public Cohort {
-        if (filters.stream().anyMatch(filter -> filter.cols() != 1)) {
-            throw new IllegalArgumentException("a filter has one column");
+        for (int i = 0; i < filters.size(); i++) {
+            if (filters.get(i).cols() != 1) {
+                throw new IllegalArgumentException("a filter has one column");
+            }
         }
-        filters = filters.stream()
-                .distinct()
-                .sorted(Comparator.comparing(RowExpr::lineage))
-                .toList();
+        filters = filters.size() < 2
+                ? List.copyOf(filters)
+                : filters.stream()
+                        .distinct()
+                        .sorted(Comparator.comparing(RowExpr::lineage))
+                        .toList();
     }
 
     public static Cohort allOf(DatasetName base) {

@@ -1,17 +1,11 @@
 package org.larkspur.algebra.rows;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -33,7 +27,9 @@ public final class RowExpr {
     private final int cols;
     private final Lineage lineage;
     private final Set<DatasetName> datasets;
-    private final int salt = ThreadLocalRandom.current().nextInt();
+
+    /** Tells objects apart. An identity hash would do, but each new node's first one is a slow call into the JVM. */
+    final int salt = ThreadLocalRandom.current().nextInt();
 
     private RowExpr(RowOp op, List<RowExpr> inputs) {
         this.op = op;
@@ -177,41 +173,7 @@ public final class RowExpr {
      * yet both are listed. Nodes that are {@code known} are left out, with all that lies only beneath them.
      */
     public static List<RowExpr> inputsFirst(Collection<RowExpr> roots, Predicate<RowExpr> known) {
-        List<RowExpr> order = new ArrayList<>();
-        Map<Instance, Boolean> listed = new HashMap<>();
-        Deque<RowExpr> open = new ArrayDeque<>(roots);
-        while (!open.isEmpty()) {
-            RowExpr node = open.peek();
-            Instance key = new Instance(node);
-            Boolean state = listed.get(key);
-            if (state == null && !known.test(node)) {
-                listed.put(key, false);
-                for (int i = node.inputs.size() - 1; i >= 0; i--) {
-                    open.push(node.inputs.get(i));
-                }
-            } else {
-                open.pop();
-                if (state != null && !state) {
-                    listed.put(key, true);
-                    order.add(node);
-                }
-            }
-        }
-        return order;
-    }
-
-    /** The very object. An identity hash would do, but each new node's first one is a slow call into the JVM. */
-    private record Instance(RowExpr node) {
-        @Override
-        @SuppressWarnings("ReferenceEquality")
-        public boolean equals(Object other) {
-            return other instanceof Instance that && node == that.node;
-        }
-
-        @Override
-        public int hashCode() {
-            return node.salt;
-        }
+        return new InputsFirst().of(roots, known);
     }
 
     public static List<RowExpr> inputsFirst(Collection<RowExpr> roots) {
@@ -219,13 +181,19 @@ public final class RowExpr {
     }
 
     /** All the datasets that some of the expressions read. */
+    @SuppressWarnings("ReferenceEquality")
     public static Set<DatasetName> datasetsOf(List<RowExpr> exprs) {
         Set<DatasetName> all = Set.of();
-        for (RowExpr expr : exprs) {
-            if (all.isEmpty() || expr.datasets.equals(all) || expr.datasets.containsAll(all)) {
+        for (int i = 0; i < exprs.size(); i++) {
+            RowExpr expr = exprs.get(i);
+            if (expr.datasets == all || expr.datasets.isEmpty()) {
+                continue;
+            } else if (all.isEmpty() || (expr.datasets.size() > all.size() && expr.datasets.containsAll(all))) {
                 all = expr.datasets;
-            } else if (!expr.datasets.isEmpty() && !all.containsAll(expr.datasets)) {
-                all = Stream.concat(all.stream(), expr.datasets.stream()).collect(Collectors.toUnmodifiableSet());
+            } else if (!all.containsAll(expr.datasets)) {
+                Set<DatasetName> both = new HashSet<>(all);
+                both.addAll(expr.datasets);
+                all = Set.of(both.toArray(DatasetName[]::new));
             }
         }
         return all;
@@ -271,7 +239,9 @@ public final class RowExpr {
     }
 
     private static Lineage over(List<RowExpr> inputs, Lineage.Builder hash) {
-        inputs.forEach(input -> hash.add(input.lineage));
+        for (int i = 0; i < inputs.size(); i++) {
+            hash.add(inputs.get(i).lineage);
+        }
         return hash.build();
     }
 

@@ -176,8 +176,22 @@ public record RangedMatrix(Matrix value, Ends full, Ends kink, double[] names) {
         return Arrays.equals(all, names) ? this : withNames(all);
     }
 
+    /** Likewise by each cell's place, which in a symmetric matrix it shares with its mirror image. */
+    public RangedMatrix named(long origin, boolean symmetric) {
+        if (symmetric || isExact()) {
+            return named(origin, this::inUpperTriangle);
+        }
+        double[] all = new double[size()];
+        for (int cell = 0; cell < all.length; cell++) {
+            all[cell] = !(full.low[cell] < full.high[cell])
+                    ? value.values()[cell]
+                    : names == null || names[cell] == CellNames.NONE ? CellNames.of(origin, cell) : names[cell];
+        }
+        return Arrays.equals(all, names) ? this : withNames(all);
+    }
+
     /** The cell, or its mirror image if that comes first. */
-    public int inUpperTriangle(int cell) {
+    private int inUpperTriangle(int cell) {
         return Math.min(cell, cell % cols() * cols() + cell / cols());
     }
 

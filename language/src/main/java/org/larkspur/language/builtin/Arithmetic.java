@@ -91,13 +91,16 @@ final class Arithmetic {
                 return Central.truth(call.text("x").equals(call.text("y")) == (function == BinaryOp.EQUAL));
             }
         } else if (function.isLogical() || function == BinaryOp.MIN || function == BinaryOp.MAX) {
-            Naming.requireSameLevels(List.of(left, right));
+            if (!call.hasOnlyNumbers()) {
+                Naming.requireSameLevels(List.of(left, right));
+            }
             if ((function == BinaryOp.AND || function == BinaryOp.OR)
                     && left instanceof Central one
                     && right instanceof Central other) {
                 return Decisions.connect(call.graph(), function, one, other);
             }
-            return Naming.ifInDays(call.graph(), call.apply(function, left, right), List.of(left, right));
+            Value result = call.apply(function, left, right);
+            return call.hasOnlyNumbers() ? result : Naming.ifInDays(call.graph(), result, List.of(left, right));
         }
         return call.apply(function, left, right);
     }

@@ -13,6 +13,8 @@ import org.larkspur.language.operator.ValueText;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
 
@@ -22,6 +24,7 @@ public final class Call {
     private final Builtin builtin;
     private final Value[] operands;
     private final List<String> furtherNames;
+    private final boolean onlyNumbers;
 
     /** @param operands one for each parameter, null if it is not given, and then the further ones */
     public Call(Graph graph, Builtin builtin, Value[] operands, List<String> furtherNames) {
@@ -29,6 +32,7 @@ public final class Call {
         this.builtin = builtin;
         this.operands = operands;
         this.furtherNames = furtherNames;
+        this.onlyNumbers = areNumbers(operands);
     }
 
     Graph graph() {
@@ -67,6 +71,20 @@ public final class Call {
             }
         }
         return given;
+    }
+
+    /** Whether no operand is a list, or has a column of truth values, dates or text. Most operations then need no closer look. */
+    boolean hasOnlyNumbers() {
+        return onlyNumbers;
+    }
+
+    private static boolean areNumbers(Value[] operands) {
+        for (Value operand : operands) {
+            if (operand instanceof Items || !Labels.of(operand).areAllNumbers()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     Central central(String parameter) {

@@ -39,7 +39,7 @@ public final class LevelCodes {
     }
 
     public static void requireNoArithmetic(Call call) {
-        if (!TextColumns.isInAny(call.all())) {
+        if (call.hasOnlyNumbers() || !TextColumns.isInAny(call.all())) {
             return;
         }
         List<String> columns = takenForNumbers(call).stream()

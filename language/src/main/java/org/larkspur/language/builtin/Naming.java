@@ -19,6 +19,7 @@ import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.PooledRows;
+import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
@@ -46,8 +47,11 @@ public final class Naming {
         library.define("levels", "X", call -> texts(call, levelsOf(call.value("X")).stream()));
     }
 
-    @SuppressWarnings("ReferenceEquality") // An operand's own list of names has been charged for already.
     public static Value of(Call call, Value result) {
+        if (!(result instanceof Rows || (result instanceof Central central && !central.isScalar()))
+                && call.hasOnlyNumbers()) {
+            return result;
+        }
         List<Value> operands = call.name().endsWith("bind") ? Rearranging.parts(call) : call.all();
         List<Labels> given = new ArrayList<>(operands.size());
         boolean hasNames = false;
@@ -93,14 +97,22 @@ public final class Naming {
                                 ? new Labels(List.of(), plain(first.cols()))
                                 : cellwise(given, result);
         };
-        Value named = TextColumns.after(call, operands, result, labels.on(result));
-        for (List<Column> axis :
-                List.of(Labels.of(named).rows(), Labels.of(named).cols())) {
-            if (!axis.isEmpty() && given.stream().noneMatch(own -> own.rows() == axis || own.cols() == axis)) {
-                call.graph().meter().allocate(Labels.cellsOf(axis));
+        Value named = call.hasOnlyNumbers()
+                ? labels.on(result)
+                : TextColumns.after(call, operands, result, labels.on(result));
+        chargeFor(call, Labels.of(named).rows(), given);
+        chargeFor(call, Labels.of(named).cols(), given);
+        return named;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An operand's own list of names has been charged for already.
+    private static void chargeFor(Call call, List<Column> axis, List<Labels> given) {
+        for (Labels own : given) {
+            if (axis.isEmpty() || own.rows() == axis || own.cols() == axis) {
+                return;
             }
         }
-        return named;
+        call.graph().meter().allocate(Labels.cellsOf(axis));
     }
 
     /** The position, from 1, of the row or column of that name. */
@@ -307,8 +319,12 @@ public final class Naming {
 
     /** An axis keeps the names on which all the operands that have them agree. */
     private static Labels cellwise(List<Labels> given, Value result) {
-        List<Labels> fitting = new ArrayList<>(given);
-        fitting.replaceAll(labels -> Labels.of(labels.on(result)));
+        List<Labels> fitting = new ArrayList<>(given.size());
+        for (Labels labels : given) {
+            if (!labels.isEmpty()) {
+                fitting.add(Labels.of(labels.on(result)));
+            }
+        }
         return new Labels(agreed(fitting, Labels::rows), agreed(fitting, Labels::cols));
     }
 

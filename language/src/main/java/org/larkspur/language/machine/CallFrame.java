@@ -60,8 +60,11 @@ final class CallFrame {
 
     /** Names what those variables rest on that are sure to be used. */
     void visitUsed(Consumer<Lazy<?>> visitor) {
-        routine.used()[position].stream()
-                .filter(slot -> slots[slot] instanceof Central)
-                .forEach(slot -> slots[slot].visit(visitor));
+        BitSet used = routine.used()[position];
+        for (int slot = used.nextSetBit(0); slot >= 0; slot = used.nextSetBit(slot + 1)) {
+            if (slots[slot] instanceof Central central) {
+                visitor.accept(central.cells());
+            }
+        }
     }
 }

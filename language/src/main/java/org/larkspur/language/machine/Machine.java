@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Fork;
 import org.larkspur.language.builtin.Arguments;
@@ -362,7 +361,7 @@ final class Machine {
     }
 
     boolean isCalledFromLoop() {
-        return calls().anyMatch(Instruction.Invoke::inLoop);
+        return hasCall(Instruction.Invoke::inLoop);
     }
 
     /**
@@ -370,10 +369,15 @@ final class Machine {
      * that, and all of them share their round trips.
      */
     boolean isInParfor(Instruction.Repeat loop) {
-        return loop.inParfor() || calls().anyMatch(Instruction.Invoke::inParfor);
+        return loop.inParfor() || hasCall(Instruction.Invoke::inParfor);
     }
 
-    private Stream<Instruction.Invoke> calls() {
-        return frames.subList(0, frames.size() - 1).stream().map(caller -> (Instruction.Invoke) caller.instruction());
+    private boolean hasCall(Predicate<Instruction.Invoke> wanted) {
+        for (int caller = 0; caller < frames.size() - 1; caller++) {
+            if (wanted.test((Instruction.Invoke) frames.get(caller).instruction())) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -14,7 +14,9 @@ import org.larkspur.language.Fork;
 import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rounding;
+import org.larkspur.language.SolverLoop;
 import org.larkspur.language.Speculation;
+import org.larkspur.language.program.ConjugateGradient;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.value.Blocked;
@@ -41,6 +43,7 @@ sealed class Run implements Execution permits RehearsedRun {
 
     final Graph graph;
     Machine machine;
+    private final Program program;
     private final Speculation speculation;
 
     private final List<Guess> guesses = new ArrayList<>();
@@ -87,6 +90,7 @@ sealed class Run implements Execution permits RehearsedRun {
             Optional<Trace> rehearsal) {
         this.graph = new Graph(datasets, rounding, new Meter(limits, this::liveCells), rehearsal);
         this.machine = new Machine(program, Map.copyOf(args), graph);
+        this.program = program;
         this.speculation = speculation;
     }
 
@@ -177,18 +181,16 @@ sealed class Run implements Execution permits RehearsedRun {
                 if (atBackEdge) {
                     graph.backlog().startIteration();
                 }
-                atBackEdge = machine.next() instanceof Instruction.Repeat loop
+                Instruction next = machine.next();
+                atBackEdge = next instanceof Instruction.Repeat loop
                         && !machine.isInLapply()
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 graph.at(machine.line());
-                graph.ranges()
-                        .ifPresent(ranges -> ranges.at(
-                                machine.next(),
-                                machine.isInLoop(),
-                                machine.next() instanceof Instruction.Repeat,
-                                operands));
+                if (graph.ranges().isPresent()) {
+                    graph.ranges().get().at(next, machine.isInLoop(), next instanceof Instruction.Repeat, operands);
+                }
                 graph.meter().instruction();
-                if (machine.next() instanceof Instruction.Branch branch) {
+                if (next instanceof Instruction.Branch branch) {
                     take(branch);
                 } else {
                     machine.step();
@@ -283,6 +285,11 @@ sealed class Run implements Execution permits RehearsedRun {
     @Override
     public List<Integer> linesSizedByData() {
         return graph.sizes().lines();
+    }
+
+    @Override
+    public Optional<SolverLoop> solverLoop() {
+        return ConjugateGradient.in(program);
     }
 
     private long liveCells() {

@@ -43,11 +43,7 @@ public record Labels(List<Column> rows, List<Column> cols) {
     }
 
     static long charactersOf(List<Column> axis) {
-        long characters = 0;
-        for (Column column : axis) {
-            characters += column.name().length();
-        }
-        return characters;
+        return NamedAxis.of(axis).characters();
     }
 
     /** As a node of its own, so that a {@link Footprint} counts the names with the cells. */
@@ -93,6 +89,9 @@ public record Labels(List<Column> rows, List<Column> cols) {
     }
 
     private Labels fitting(int height, int width) {
+        if ((rows.isEmpty() || rows.size() == height) && (cols.isEmpty() || cols.size() == width)) {
+            return this;
+        }
         return new Labels(rows.size() == height ? rows : List.of(), cols.size() == width ? cols : List.of());
     }
 }

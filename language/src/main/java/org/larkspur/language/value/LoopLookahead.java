@@ -56,9 +56,12 @@ public final class LoopLookahead {
         if (isFull()) {
             return false;
         }
-        return broughtQuestion
-                || notYetAskable.isEmpty()
-                || notYetAskable.stream().anyMatch(aggregate -> aggregate.trips <= 1);
+        for (Lazy<?> aggregate : notYetAskable) {
+            if (broughtQuestion || aggregate.trips <= 1) {
+                return true;
+            }
+        }
+        return notYetAskable.isEmpty();
     }
 
     public void startIteration() {

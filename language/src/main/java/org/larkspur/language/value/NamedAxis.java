@@ -12,16 +12,23 @@ import org.larkspur.algebra.catalog.Column;
 final class NamedAxis extends AbstractList<Column> implements RandomAccess {
     private static final NamedAxis NONE = new NamedAxis(List.of());
 
-    private final List<Column> columns;
+    private final Column[] columns;
+    private final long characters;
     private final boolean allNumbers;
 
     private NamedAxis(List<Column> columns) {
-        this.columns = List.copyOf(columns);
+        this.columns = columns.toArray(Column[]::new);
+        this.characters =
+                columns.stream().mapToLong(column -> column.name().length()).sum();
         this.allNumbers = columns.stream().allMatch(column -> column.kind() == Column.Kind.NUMBER);
     }
 
     static NamedAxis of(List<Column> columns) {
         return columns instanceof NamedAxis names ? names : columns.isEmpty() ? NONE : new NamedAxis(columns);
+    }
+
+    long characters() {
+        return characters;
     }
 
     boolean areAllNumbers() {
@@ -30,11 +37,11 @@ final class NamedAxis extends AbstractList<Column> implements RandomAccess {
 
     @Override
     public Column get(int position) {
-        return columns.get(position);
+        return columns[position];
     }
 
     @Override
     public int size() {
-        return columns.size();
+        return columns.length;
     }
 }

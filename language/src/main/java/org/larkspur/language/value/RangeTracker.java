@@ -204,11 +204,12 @@ public final class RangeTracker {
 
     @SuppressWarnings("ReferenceEquality")
     private RangedMatrix byCells(Lazy<?> node, RangeRule.Ruled ruled, RangedMatrix[] inputs, Matrix result) {
-        RangedMatrix ranges = Arrays.stream(inputs)
-                .filter(input -> input != null && input.value() == result)
-                .filter(_ -> ruled == null)
-                .findFirst()
-                .orElseGet(() -> (ruled == null ? RangeRule.MOVES : ruled.rule()).of(new Rerun(node, inputs, result)));
+        for (int i = 0; ruled == null && i < inputs.length; i++) {
+            if (inputs[i] != null && inputs[i].value() == result) {
+                return inputs[i];
+            }
+        }
+        RangedMatrix ranges = (ruled == null ? RangeRule.MOVES : ruled.rule()).of(new Rerun(node, inputs, result));
         if (observer.proves() && ruled != null && !provable.allow(ruled, inputs, ranges)) {
             throw undecided("a step that no proof covers");
         }
@@ -234,8 +235,7 @@ public final class RangeTracker {
             ranges = LooseZeros.dividedBy(ranges);
         }
         track.hasLooseZero = LooseZeros.ariseIn(operator, inputs, result)
-                || (Arrays.stream(node.inputs).anyMatch(RangeTracker::hasLooseZero)
-                        && LooseZeros.passThrough(operator, result));
+                || (anyHasLooseZero(node.inputs) && LooseZeros.passThrough(operator, result));
         track.tied &= !ranges.kink().arePoints();
         if (ranges.isExact()) {
             track.origin = 0;
@@ -264,7 +264,7 @@ public final class RangeTracker {
         track.origin = origin;
         boolean symmetric =
                 ruled != null && ruled.operator().equals("%*%") && ShortSums.areTransposes(inputs[0], inputs[1]);
-        track.ranges = ranges.named(origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
+        track.ranges = ranges.named(origin, symmetric);
         if (observer.relatesErrors()) {
             relate(node, ruled == null ? RangeRule.MONOTONE : ruled.rule(), result);
         }
@@ -313,9 +313,7 @@ public final class RangeTracker {
                 ranges.isExact() ? 0 : mix(track.origin, fragment.lineage().a() + track.spellings);
         boolean symmetric =
                 fragment instanceof Fragment.Cross cross && cross.left().equals(cross.right());
-        track.ranges = ranges.isExact()
-                ? null
-                : ranges.named(track.origin, symmetric ? ranges::inUpperTriangle : cell -> cell);
+        track.ranges = ranges.isExact() ? null : ranges.named(track.origin, symmetric);
         track.restsOnLoop &= !ranges.isExact();
         track.noteTurn();
     }
@@ -357,6 +355,15 @@ public final class RangeTracker {
             return node.track.ranges.isExact() ? node.track.ranges : node.track.seenBy(user);
         }
         return node.value instanceof Matrix value ? RangedMatrix.exact(value) : null;
+    }
+
+    private static boolean anyHasLooseZero(Lazy<?>[] nodes) {
+        for (Lazy<?> node : nodes) {
+            if (hasLooseZero(node)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasLooseZero(Lazy<?> node) {

@@ -103,6 +103,10 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
     }
 
     private List<RowExpr> knownFilters() {
-        return filters.stream().map(Lazy::get).toList();
+        List<RowExpr> known = new ArrayList<>(filters.size());
+        for (int i = 0; i < filters.size(); i++) {
+            known.add(filters.get(i).get());
+        }
+        return known;
     }
 }

@@ -40,6 +40,9 @@ public final class Factors {
 
     /** The factors multiplied in the order of their lineages. */
     public static RowExpr product(Collection<RowExpr> factors) {
+        if (factors.size() < 2) {
+            return factors.isEmpty() ? RowExpr.ONE : factors.iterator().next();
+        }
         return factors.stream()
                 .sorted(Comparator.comparing(RowExpr::lineage))
                 .reduce((left, right) -> left.zip(BinaryOp.MULTIPLY, right))

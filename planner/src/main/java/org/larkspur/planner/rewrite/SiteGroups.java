@@ -1,6 +1,7 @@
 package org.larkspur.planner.rewrite;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,8 @@ public final class SiteGroups {
     private final List<FederationMap> groups = new ArrayList<>();
     private final Map<DatasetName, FederationMap> groupOf = new HashMap<>();
     private final Map<DatasetName, Integer> widths = new HashMap<>();
+    private final Comparator<DatasetName> widestLast =
+            Comparator.<DatasetName>comparingInt(widths::get).thenComparing(Comparator.naturalOrder());
 
     public SiteGroups(Catalog catalog) {
         this.catalog = catalog;
@@ -59,9 +62,7 @@ public final class SiteGroups {
             return Optional.empty();
         }
         Cohort cohort = fragment.cohort();
-        DatasetName base = datasets.stream()
-                .max(Comparator.<DatasetName>comparingInt(widths::get).thenComparing(Comparator.naturalOrder()))
-                .orElse(cohort.base());
+        DatasetName base = datasets.isEmpty() ? cohort.base() : Collections.max(datasets, widestLast);
         return Optional.of(
                 base.equals(cohort.base())
                         ? fragment
@@ -81,6 +82,9 @@ public final class SiteGroups {
 
     /** The federation map of a value that is made from these datasets: the row ranges of each group that holds some. */
     public List<FederationMap> mapOf(Set<DatasetName> datasets) {
+        if (datasets.size() == 1) {
+            return List.of(of(datasets.iterator().next()));
+        }
         List<FederationMap> maps = new ArrayList<>();
         datasets.stream()
                 .sorted()

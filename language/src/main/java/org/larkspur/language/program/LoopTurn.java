@@ -1,0 +1,132 @@
+package org.larkspur.language.program;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.value.Central;
+
+/**
+ * The steps of a script's only loop, as formulas. They are the statements after its last test, and a turn runs all or none of them.
+ *
+ * @param variables those that the steps assign
+ * @param lines those of the steps
+ */
+record LoopTurn(List<Variable> variables, Set<Integer> lines) {
+    private static final int MOST_INSTRUCTIONS = 200;
+    private static final int LARGEST_FORMULA = 1000;
+
+    /** @param leaves whether the script may read it after the loop */
+    record Variable(Formula before, Formula after, boolean leaves) {}
+
+    /** Empty unless the loop is entered at most once, writes no output, and hands on nothing but those variables. */
+    static Optional<LoopTurn> of(Program program) {
+        List<Routine> own = Stream.concat(program.functions().stream(), Stream.of(program.main()))
+                .filter(routine -> routine.lines()[0] != LarkspurException.NO_LINE)
+                .toList();
+        Optional<LoopTurn> turn = Optional.empty();
+        int loops = 0;
+        int calls = 0;
+        for (Routine routine : own) {
+            for (int at = 0; at < routine.code().length; at++) {
+                if (routine.code()[at] instanceof Instruction.Repeat loop && loops++ == 0) {
+                    turn = of(routine, loop.target(), at);
+                } else if (routine.code()[at] instanceof Instruction.Invoke call
+                        && program.functions().get(call.routine()).lines()[0] != LarkspurException.NO_LINE) {
+                    calls += call.forEach() ? 2 : 1;
+                }
+            }
+        }
+        return loops == 1 && calls <= 1 ? turn : Optional.empty();
+    }
+
+    private static Optional<LoopTurn> of(Routine routine, int top, int repeat) {
+        Instruction[] code = routine.code();
+        int end = code[repeat - 1] instanceof Instruction.Jump(int target) && target == repeat ? repeat - 1 : repeat;
+        int first = end;
+        while (!(code[first - 1] instanceof Instruction.Branch)) {
+            first--;
+        }
+        Map<Integer, Formula> before = new HashMap<>();
+        Set<Integer> counters = new HashSet<>();
+        for (int at = top; at < end; at++) {
+            boolean plain = switch (code[at]) {
+                case Instruction.Store(int slot) -> {
+                    before.put(slot, Formula.unknown());
+                    yield at < first
+                            ? counters.add(slot) && !routine.live()[repeat + 1].get(slot)
+                            : !counters.contains(slot);
+                }
+                case Instruction.Branch test -> test.otherwise() >= repeat;
+                case Instruction.Apply apply ->
+                    apply.results() == 1 && apply.builtin().results() == 1;
+                case Instruction.Argument argument -> !argument.hasFallback();
+                case Instruction.Push _, Instruction.Load _ -> true;
+                case Instruction.Invoke _,
+                        Instruction.Jump _,
+                        Instruction.Repeat _,
+                        Instruction.Return _,
+                        Instruction.SkipIfGiven _ -> false;
+            };
+            if (!plain || at - top > MOST_INSTRUCTIONS) {
+                return Optional.empty();
+            }
+        }
+        Set<Integer> lines =
+                Set.copyOf(Arrays.stream(routine.lines(), first, end).boxed().toList());
+        boolean sharesALine = IntStream.concat(IntStream.range(0, top), IntStream.range(repeat + 1, code.length - 1))
+                .anyMatch(at -> lines.contains(routine.lines()[at]));
+        return assigned(routine, first, end, before)
+                .filter(_ -> !sharesALine)
+                .map(after -> new LoopTurn(
+                        after.keySet().stream()
+                                .map(slot -> new Variable(
+                                        before.get(slot), after.get(slot), routine.live()[repeat + 1].get(slot)))
+                                .toList(),
+                        lines));
+    }
+
+    private static Optional<Map<Integer, Formula>> assigned(
+            Routine routine, int first, int end, Map<Integer, Formula> before) {
+        Map<Integer, Formula> after = new HashMap<>();
+        List<Formula> stack = new ArrayList<>();
+        for (int at = first; at < end; at++) {
+            switch (routine.code()[at]) {
+                case Instruction.Store(int slot) -> after.put(slot, stack.removeLast());
+                case Instruction.Load(int slot) ->
+                    stack.add(after.getOrDefault(slot, before.getOrDefault(slot, Formula.FIXED)));
+                case Instruction.Apply apply -> {
+                    List<Formula> operands = stack.subList(stack.size() - apply.positions().length, stack.size());
+                    Formula result = applied(apply, List.copyOf(operands), routine.code()[at - 1], routine.lines()[at]);
+                    if (result.size > LARGEST_FORMULA) {
+                        return Optional.empty();
+                    }
+                    operands.clear();
+                    stack.add(result);
+                }
+                default -> stack.add(Formula.FIXED);
+            }
+        }
+        return Optional.of(after);
+    }
+
+    private static Formula applied(Instruction.Apply apply, List<Formula> operands, Instruction previous, int line) {
+        if (!Arrays.equals(
+                apply.positions(), IntStream.range(0, operands.size()).toArray())) {
+            return Formula.unknown();
+        }
+        boolean squares = apply.builtin().name().equals("^")
+                && previous instanceof Instruction.Push(Central power)
+                && power.number() == 2;
+        return squares
+                ? new Formula("*", List.of(operands.getFirst(), operands.getFirst()), line)
+                : new Formula(apply.builtin().name(), operands, line);
+    }
+}
