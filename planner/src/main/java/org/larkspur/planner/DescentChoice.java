@@ -29,7 +29,7 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
             for (PlanNode.Result result : loop.inputs()) {
                 long turns = plan.at(result.aggregate().origin()).times();
                 Optional<LogisticAggregate> gradient =
-                        reader.read(result.aggregate().written()).filter(found -> !found.isLoss());
+                        reader.read(result.aggregate().written()).filter(LogisticAggregate::isGradientOfColumns);
                 if (gradient.isPresent() && (insisted || turns >= FEWEST_TURNS)) {
                     Estimate predicted = without(plan, loop, turns)
                             .plus(costs.ofPrediction(gradient.get().model().design(), turns));

@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -34,7 +35,7 @@ public final class ModelQuestions {
     private final CallSite origin;
     private final RewriteRules rules;
     private final Set<Bound> premises = new LinkedHashSet<>();
-    private final Map<LogisticModel, LogisticModel> rewritten = new HashMap<>();
+    private final Map<LogisticModel, Rewritten> rewritten = new HashMap<>();
     private final Set<List<Object>> covered = new HashSet<>();
     private final LogisticModel model;
 
@@ -45,6 +46,8 @@ public final class ModelQuestions {
     private boolean binaryLabel;
     private double mostScore = Double.POSITIVE_INFINITY;
 
+    private record Rewritten(LogisticModel model, List<Bound> premises) {}
+
     public ModelQuestions(LogisticModel written, CallSite origin, SiteGroups groups) {
         this.groups = groups;
         this.origin = origin;
@@ -53,22 +56,40 @@ public final class ModelQuestions {
         this.limited = model;
     }
 
-    /** With its masks moved into the cohort, so that all ways to write them give one model. */
+    public ModelQuestions about(LogisticModel other) {
+        return new ModelQuestions(other, origin, groups);
+    }
+
     private LogisticModel rewrite(LogisticModel written) {
+        Rewritten plain = withMasksMoved(written);
+        premises.addAll(plain.premises);
+        return plain.model;
+    }
+
+    /** Into the cohort, so that all ways to write them give one model. */
+    private Rewritten withMasksMoved(LogisticModel written) {
         return rewritten.computeIfAbsent(written, _ -> {
-            Cohort cohort = rules.apply(Stage.LOGICAL, written.someGradient(), premises::add)
+            List<Bound> needed = new ArrayList<>();
+            Cohort cohort = rules.apply(Stage.LOGICAL, written.someGradient(), needed::add)
                     .cohort();
-            return written.over(cohort, value -> rules.apply(STAGES, cohort, value));
+            return new Rewritten(written.over(cohort, value -> rules.apply(STAGES, cohort, value)), needed);
         });
+    }
+
+    public boolean isOfTheModel(LogisticAggregate aggregate) {
+        return withMasksMoved(modelOf(aggregate)).model.equals(model);
+    }
+
+    /** A cohort names the dataset of its first operand, so {@code y * log(p)} and {@code t(X) %*% r} name two with the same rows. */
+    private LogisticModel modelOf(LogisticAggregate aggregate) {
+        Cohort rows =
+                new Cohort(model.cohort().base(), aggregate.model().cohort().filters());
+        return aggregate.model().over(rows, value -> value);
     }
 
     /** Makes the questions cover the aggregate too. Returns false if it is of another model, or of several groups of sites. */
     public boolean cover(LogisticAggregate aggregate) {
-        // A cohort names the dataset of its first operand, so y * log(p) and t(X) %*% r name two that have the same
-        // rows.
-        Cohort rows =
-                new Cohort(model.cohort().base(), aggregate.model().cohort().filters());
-        LogisticModel written = aggregate.model().over(rows, value -> value);
+        LogisticModel written = modelOf(aggregate);
         if (!rewrite(written).equals(model)) {
             return false;
         }

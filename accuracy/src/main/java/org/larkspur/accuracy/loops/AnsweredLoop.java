@@ -5,11 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.algebra.BinaryOp;
@@ -22,31 +22,30 @@ import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
 import org.larkspur.language.Operands;
 import org.larkspur.language.Progress;
-import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.loops.LogisticAggregate;
 import org.larkspur.planner.loops.LogisticReader;
 import org.larkspur.planner.loops.ScoreFold;
 
 /** A run of a script whose logistic gradients and losses are answered here. It demands only its other aggregates. */
-final class AnsweredLoop implements Execution {
-    static final int MOST_OTHER_ROUNDS = 64;
-    static final String MANY_TRIPS = "the script makes many other round trips";
+final class AnsweredLoop implements Execution, ProvenRanges.Loop {
 
     private final LoopReplies replies;
+    private final OwnModel model;
     private final LogisticReader reader = new LogisticReader();
     private final ScoreFold<Matrix> coefficients = ScoreFold.ofValues();
     private final Map<Matrix, Integer> numbers = new HashMap<>();
     private final AskedPoints points = new AskedPoints();
-    private BiConsumer<Demand, LogisticAggregate> listener = (_, _) -> {};
+    private Consumer<LogisticAggregate> listener = _ -> {};
     private Predicate<Demand> isMadeUp = _ -> false;
     private final SplittableRandom random = new SplittableRandom(0);
     private Predicate<Demand> settles = _ -> false;
-    private int madeUp;
+    private final List<Demand> madeUp = new ArrayList<>();
     private int lastPoint = Integer.MAX_VALUE;
     private Execution execution;
 
-    AnsweredLoop(LoopReplies replies) {
+    AnsweredLoop(LoopReplies replies, OwnModel model) {
         this.replies = replies;
+        this.model = model;
     }
 
     AnsweredLoop running(Execution script) {
@@ -55,7 +54,7 @@ final class AnsweredLoop implements Execution {
     }
 
     /** The listener hears of each gradient and loss before it is answered. */
-    AnsweredLoop telling(BiConsumer<Demand, LogisticAggregate> newListener) {
+    AnsweredLoop telling(Consumer<LogisticAggregate> newListener) {
         listener = newListener;
         return this;
     }
@@ -82,12 +81,24 @@ final class AnsweredLoop implements Execution {
         return points;
     }
 
-    /** Empty if it is not one of the loop's aggregates. */
-    Optional<ProvenRanges.Asked> find(Fragment aggregate) {
-        return reader.read(aggregate).map(found -> {
+    @Override
+    public Optional<ProvenRanges.Asked> find(Fragment aggregate) {
+        return reader.read(aggregate).filter(model::has).map(found -> {
             Matrix asked = coefficients.of(found.score());
             return new ProvenRanges.Asked(found, numbers.computeIfAbsent(asked, points::add));
         });
+    }
+
+    @Override
+    public Set<Double> clamps() {
+        return reader.clamps();
+    }
+
+    /** If the aggregate is a loss of any model, what the function makes of it and its coefficients. */
+    <T> Optional<T> asLoss(Fragment aggregate, BiFunction<LogisticAggregate, Matrix, Optional<T>> function) {
+        return reader.read(aggregate)
+                .filter(LogisticAggregate::isLoss)
+                .flatMap(found -> function.apply(found, coefficients.of(found.score())));
     }
 
     @Override
@@ -97,6 +108,7 @@ final class AnsweredLoop implements Execution {
             if (!(progress instanceof Progress.Waiting(List<Demand> demands))) {
                 return lastPoint == Integer.MAX_VALUE ? progress : new Progress.Finished(List.of(), List.of());
             }
+            demands.forEach(demand -> reader.read(demand.fragment()).ifPresent(found -> model.learn(demand, found)));
             List<Demand> others = new ArrayList<>();
             for (Demand demand : demands) {
                 Optional<ProvenRanges.Asked> asked = find(demand.fragment());
@@ -116,11 +128,11 @@ final class AnsweredLoop implements Execution {
     }
 
     private void answer(Demand demand, ProvenRanges.Asked asked) {
-        listener.accept(demand, asked.aggregate());
+        listener.accept(asked.aggregate());
         int point = asked.point();
         double[] cells = asked.aggregate().isLoss()
                 ? new double[] {replies.loss(point, points.get(point))}
-                : replies.gradient(point, points.turnAt(point));
+                : asked.aggregate().part().of(replies.gradient(point, points.turnAt(point)));
         Fragment shape = demand.fragment();
         demand.supply(Cellwise.zip(
                 BinaryOp.MULTIPLY,
@@ -130,26 +142,14 @@ final class AnsweredLoop implements Execution {
 
     private void makeUp(Demand demand) {
         Fragment shape = demand.fragment();
-        madeUp++;
+        madeUp.add(demand);
         demand.supply(
                 Cellwise.tabulate(shape.resultRows(), shape.resultCols(), (_, _) -> random.nextInt(1 << 19, 1 << 20)));
     }
 
-    /** How many aggregates have got made-up values. */
-    int madeUp() {
+    /** The aggregates that have got made-up values. */
+    List<Demand> madeUp() {
         return madeUp;
-    }
-
-    /** Runs to the end, with the other aggregates answered by the plan. */
-    Progress.Finished finish(Function<Execution, PlannedRun> plan, ReplySource source) {
-        PlannedRun planned = plan.apply(this);
-        for (int rounds = 0; !planned.questions().isEmpty(); rounds++) {
-            Unproved.unless(rounds < MOST_OTHER_ROUNDS, MANY_TRIPS);
-            Unproved.unless(
-                    planned.answer(LoopSites.ask(source, planned.questions())).isEmpty(),
-                    "a premise of the plan has failed");
-        }
-        return planned.result();
     }
 
     /** Runs to the end with no round trip. */

@@ -9,6 +9,7 @@ import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
 import org.larkspur.accuracy.proof.Curvature;
+import org.larkspur.accuracy.proof.HeldOutLoss;
 import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -16,13 +17,18 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.guess.RowMoments;
+import org.larkspur.language.Progress;
 import org.larkspur.planner.ModelQuestions;
+import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
 import org.larkspur.planner.linear.TableProduct;
+import org.larkspur.planner.loops.LogisticAggregate;
 
 /** A proven loop's round trips. Any refusal leaves it {@link Unproved}, so that the stepped script meets that in its own place. */
 final class LoopSites {
+    static final int MOST_OTHER_ROUNDS = 64;
+    static final String MANY_TRIPS = "the script makes many other round trips";
     private static final String REFUSED = "a site has refused what its proof asks";
 
     private final ModelQuestions questions;
@@ -43,21 +49,8 @@ final class LoopSites {
                 .flatMap(found -> found.tables().stream())
                 .map(questions::ask)
                 .toList();
-        List<Question> premises = questions.premises();
-        List<Question> bounds = List.of(
-                questions.curvature(true), questions.curvature(false), questions.forGuess(new PathPoints(start)));
-        List<Reply> replies = ask(
-                source,
-                Stream.of(bounds, premises, tables).flatMap(List::stream).toList());
-        for (Reply count : replies.subList(bounds.size(), bounds.size() + premises.size())) {
-            Unproved.unless(questions.confirms(cellsOf(count)), "rows outside its mask are not finite");
-        }
-        double[] weighted = cellsOf(replies.get(0)).values();
-        Curvature curvature = new Curvature(
-                weighted[0],
-                weighted[1],
-                weighted[2],
-                Math.sqrt(cellsOf(replies.get(1)).get(0, 1)));
+        List<Reply> replies = withCurvature(questions.forGuess(new PathPoints(start)), tables);
+        Curvature curvature = curvatureIn(replies);
         List<MomentTable> moments = replies.stream()
                 .flatMap(reply -> reply instanceof Reply.Table table ? Stream.of(table.moments()) : Stream.empty())
                 .toList();
@@ -65,6 +58,35 @@ final class LoopSites {
                 .map(found -> found.cells(moments))
                 .orElseGet(() -> Matrix.filled(start.rows() + 1, start.rows() + 1, Double.NaN));
         return new Survey(curvature, momentsOf(gram, curvature));
+    }
+
+    HeldOutLoss heldOut(LogisticAggregate loss, Matrix point) {
+        PathPoints points = new PathPoints(point);
+        List<Reply> replies = withCurvature(questions.forScript(points, 0, 0), List.of());
+        SitePath found = new SitePath(points, List.of(0), cellsOf(replies.get(2)), 0);
+        return new HeldOutLoss(loss, curvatureIn(replies), found.gradient(0), found.loss(0, point));
+    }
+
+    /** The path's reply is the third. */
+    private List<Reply> withCurvature(Question path, List<Question> tables) {
+        List<Question> premises = questions.premises();
+        List<Question> bounds = List.of(questions.curvature(true), questions.curvature(false), path);
+        List<Reply> replies = ask(
+                source,
+                Stream.of(bounds, premises, tables).flatMap(List::stream).toList());
+        for (Reply count : replies.subList(bounds.size(), bounds.size() + premises.size())) {
+            Unproved.unless(questions.confirms(cellsOf(count)), "rows outside its mask are not finite");
+        }
+        return replies;
+    }
+
+    private static Curvature curvatureIn(List<Reply> replies) {
+        double[] weighted = cellsOf(replies.get(0)).values();
+        return new Curvature(
+                weighted[0],
+                weighted[1],
+                weighted[2],
+                Math.sqrt(cellsOf(replies.get(1)).get(0, 1)));
     }
 
     /** @param gram has a last column of ones */
@@ -102,7 +124,16 @@ final class LoopSites {
                 REFUSED + (reply instanceof Reply.Refused(LarkspurException why) ? " (" + why.getMessage() + ")" : ""));
     }
 
-    static List<Reply> ask(ReplySource source, List<Question> some) {
+    /** Answers a run's aggregates by its plan, to its end. */
+    static Progress.Finished finish(PlannedRun run, ReplySource source, int mostRounds) {
+        for (int rounds = 0; !run.questions().isEmpty(); rounds++) {
+            Unproved.unless(rounds < mostRounds, MANY_TRIPS);
+            Unproved.unless(run.answer(ask(source, run.questions())).isEmpty(), "a premise of the plan has failed");
+        }
+        return run.result();
+    }
+
+    private static List<Reply> ask(ReplySource source, List<Question> some) {
         List<Round.Request> requests = some.stream()
                 .map(question -> new Round.Request(question, Asker.OWN))
                 .toList();

@@ -196,8 +196,9 @@ public final class ProvenLoop {
     }
 
     private AskedPoints rehearse(LoopReplies replies) {
-        AnsweredLoop run =
-                new AnsweredLoop(replies).makingUp(traced::restsOnLoop).running(planner.startUnplanned(Rounding.NONE));
+        AnsweredLoop run = traced.answering(replies)
+                .makingUp(traced.restingOnLoop())
+                .running(planner.startUnplanned(Rounding.NONE));
         run.settling(others::settle).finish();
         return run.points();
     }

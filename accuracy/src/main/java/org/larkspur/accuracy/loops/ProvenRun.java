@@ -1,5 +1,6 @@
 package org.larkspur.accuracy.loops;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.DoublePredicate;
 import java.util.function.Supplier;
@@ -7,17 +8,21 @@ import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.MeasuredAggregates;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.proof.DescentBound;
+import org.larkspur.accuracy.proof.HeldOutLoss;
 import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
 import org.larkspur.language.Rounding;
+import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
+import org.larkspur.planner.loops.LogisticAggregate;
 
 /** A script on one path's replies, with a radius beside each value. No site is asked until its {@link #verdict} is wanted. */
 final class ProvenRun {
@@ -37,13 +42,18 @@ final class ProvenRun {
     private final class Replay {
         final DescentBound bound = bounds.get();
         final MeasuredRanges measured = others.ranges();
-        final AnsweredLoop run = new AnsweredLoop(replies);
+        final AnsweredLoop run = traced.answering(replies);
         final ProvenRanges ranges;
         Progress.Finished result;
 
-        Replay(Optional<RangeObserver> scored) {
-            ranges = new ProvenRanges(bound, Optional.of(measured), scored, run::find);
-            run.telling((_, asked) -> Unproved.unless(
+        Replay(Optional<RangeObserver> claims) {
+            ranges = new ProvenRanges(
+                    bound,
+                    Optional.of(measured),
+                    claims.map(observer -> new ProvenRanges.Scored(
+                            aggregate -> run.asLoss(aggregate, ProvenRun.this::heldOut), observer)),
+                    run);
+            run.telling(asked -> Unproved.unless(
                             traced.questions().covers(asked), "its values decide what it asks of the sites"))
                     .settling(this::settlesIfApartFromLoop)
                     .running(planner.startUnplanned(ranges));
@@ -86,6 +96,18 @@ final class ProvenRun {
                 .finish();
     }
 
+    /** Empty if the sites refuse: no approval covers the gradient of rows whose loss alone the script takes. */
+    private Optional<HeldOutLoss> heldOut(LogisticAggregate loss, Matrix point) {
+        ModelQuestions questions = traced.questions().about(loss.model());
+        try {
+            return questions.cover(loss)
+                    ? Optional.of(new LoopSites(questions, source).heldOut(loss, point))
+                    : Optional.empty();
+        } catch (Unproved _) {
+            return Optional.empty();
+        }
+    }
+
     int turns() {
         return first.bound.turns();
     }
@@ -97,18 +119,23 @@ final class ProvenRun {
 
     AccuracyVerdict.Vouched verdict(double tolerance) throws InterruptedException {
         Unproved.unless(widest() <= tolerance, TOO_WIDE);
-        Replay last = first.run.madeUp() == 0 ? first : withTrueScores(tolerance);
+        Replay last = first.run.madeUp().isEmpty() ? first : withTrueScores(tolerance);
         Unproved.unless(last.widest(_ -> true) <= tolerance, TOO_WIDE);
         Unproved.unless(others.areConfirmed(last.measured), OTHERS_IN_DOUBT);
         return new AccuracyVerdict.Vouched(last.result, last.ranges.errors());
     }
 
     private Replay withTrueScores(double tolerance) throws InterruptedException {
+        List<Demand> wanted = first.run.madeUp();
+        LoopSites.finish(
+                planner.start(plan, Rounding.NONE, new EarlyDemands(wanted)), source, LoopSites.MOST_OTHER_ROUNDS);
         AggregateHistory scores = new AggregateHistory();
         ClaimedRanges claims = ClaimedRanges.ofShare(scores, tolerance / 2);
         Replay replay = new Replay(traced.writesScores() ? Optional.of(claims) : Optional.empty());
-        replay.result = replay.run.finish(
-                script -> planner.start(plan, Rounding.NONE, script).through(scores.ofOwnRun()), source);
+        replay.result = LoopSites.finish(
+                planner.start(plan, Rounding.NONE, replay.run).through(scores.ofOwnRun()),
+                source,
+                LoopSites.MOST_OTHER_ROUNDS + wanted.size());
         Unproved.unless(others.areConfirmed(claims), "its proof is too wide for an aggregate of its scores");
         return replay;
     }

@@ -1,9 +1,11 @@
 package org.larkspur.accuracy.loops;
 
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Recognition;
@@ -11,6 +13,7 @@ import org.larkspur.accuracy.proof.Recurrence;
 import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Rounding;
@@ -21,29 +24,43 @@ import org.larkspur.planner.loops.LogisticAggregate;
 
 /** What one run of a script on made-up gradients shows of its descent, before the sites have done any work for that. */
 final class TracedLoop {
+    /** The aggregates of its scores are asked at once, with at most so many steps in all their recipes. */
+    private static final int MOST_STEPS_SCORED = 1 << 16;
+
     private final Planner planner;
+    private final OwnModel model;
     private final Recognition recognition = new Recognition();
 
     /** These two are null once the run has ended, since they hold tens of megabytes. */
-    private AnsweredLoop run = new AnsweredLoop(GuessedReplies.madeUp());
+    private AnsweredLoop run;
 
-    private ProvenRanges ranges = new ProvenRanges(recognition, Optional.empty(), Optional.empty(), run::find);
+    private ProvenRanges ranges;
     private Matrix start;
-    private ModelQuestions questions;
+
     private final Set<AggregateHistory.Kind> restingOnLoop = new HashSet<>();
-    private final Set<AggregateHistory.Kind> apartFromLoop = new HashSet<>();
+
+    /** How often each was taken before it rested on the loop, as one is in the first turn. */
+    private final Map<AggregateHistory.Kind, Integer> apartFromLoop = new HashMap<>();
+
     private int pointsBesideOthers;
+    private int stepsScored;
     private boolean writesScores;
 
     private TracedLoop(Planner planner) {
         this.planner = planner;
+        this.model = new OwnModel(planner);
+        this.run = answering(GuessedReplies.madeUp());
+        this.ranges = new ProvenRanges(recognition, Optional.empty(), Optional.empty(), run);
         run.telling(this::hear).running(planner.startUnplanned(ranges));
     }
 
     /** With the true values of the aggregates that do not rest on the loop. */
     static TracedLoop of(Planner planner, Plan plan, ReplySource source) {
         TracedLoop loop = new TracedLoop(planner);
-        loop.run.makingUp(loop::sorts).finish(script -> planner.start(plan, Rounding.NONE, script), source);
+        LoopSites.finish(
+                planner.start(plan, Rounding.NONE, loop.run.makingUp(loop::sorts)),
+                source,
+                LoopSites.MOST_OTHER_ROUNDS);
         return loop.complete();
     }
 
@@ -59,34 +76,44 @@ final class TracedLoop {
         return loop.complete();
     }
 
-    /** For the runs that carry no ranges, and so go by where the script asks. */
-    boolean restsOnLoop(Demand demand) {
-        return restingOnLoop.contains(AggregateHistory.Kind.of(demand.line(), demand.fragment()));
+    AnsweredLoop answering(LoopReplies replies) {
+        return new AnsweredLoop(replies, model);
+    }
+
+    /** For one run that carries no ranges, and so goes by where the script asks. */
+    Predicate<Demand> restingOnLoop() {
+        Map<AggregateHistory.Kind, Integer> seen = new HashMap<>();
+        return demand -> {
+            AggregateHistory.Kind kind = AggregateHistory.Kind.of(demand.line(), demand.fragment());
+            return restingOnLoop.contains(kind)
+                    && seen.merge(kind, 1, Integer::sum) > apartFromLoop.getOrDefault(kind, 0);
+        };
     }
 
     /** Returns whether it rests on the loop. */
     private boolean sorts(Demand demand) {
+        AggregateHistory.Kind kind = AggregateHistory.Kind.of(demand.line(), demand.fragment());
         if (ranges.restsOnLoop(demand.fragment())) {
-            restingOnLoop.add(AggregateHistory.Kind.of(demand.line(), demand.fragment()));
-            Unproved.unless(run.madeUp() < AnsweredLoop.MOST_OTHER_ROUNDS / 2, AnsweredLoop.MANY_TRIPS);
+            restingOnLoop.add(kind);
+            stepsScored += RowExpr.inputsFirst(demand.fragment().roots()).size();
+            Unproved.unless(stepsScored <= MOST_STEPS_SCORED, LoopSites.MANY_TRIPS);
             return true;
         }
-        apartFromLoop.add(AggregateHistory.Kind.of(demand.line(), demand.fragment()));
+        Unproved.unless(!restingOnLoop.contains(kind), "one aggregate is taken both with and without its coefficients");
+        apartFromLoop.merge(kind, 1, Integer::sum);
         pointsBesideOthers = run.points().count();
         return false;
     }
 
-    private void hear(Demand demand, LogisticAggregate aggregate) {
-        questions = questions == null ? planner.questionsOf(aggregate.model(), demand) : questions;
+    private void hear(LogisticAggregate aggregate) {
         Unproved.unless(
-                questions.cover(aggregate), "its gradients and losses are not all over the same rows and columns");
+                questions().cover(aggregate), "its gradients and losses are not all over the same rows and columns");
     }
 
     private TracedLoop complete() {
-        writesScores = run.madeUp() > 0 && !ranges.errors().stream().allMatch(Double::isFinite);
-        Unproved.unless(
-                Collections.disjoint(restingOnLoop, apartFromLoop),
-                "one aggregate is taken both with and without its coefficients");
+        writesScores = !run.madeUp().isEmpty() && !ranges.errors().stream().allMatch(Double::isFinite);
+        Unproved.unless(!writesScores || run.madeUp().size() <= LoopSites.MOST_OTHER_ROUNDS / 2, LoopSites.MANY_TRIPS);
+
         Recurrence _ = recognition.recurrence();
         start = run.points().get(run.points().turns().getFirst());
         run = null;
@@ -104,7 +131,7 @@ final class TracedLoop {
     }
 
     ModelQuestions questions() {
-        return questions;
+        return model.questions();
     }
 
     /** The first turn's point, which rests on no gradient. */
@@ -112,10 +139,10 @@ final class TracedLoop {
         return start;
     }
 
-    /** The script as far as its last other aggregate. */
+    /** The script as far as its last other aggregate. Its model is its own, if rounded values go into the columns. */
     Execution beside(Rounding rounding) {
-        return new AnsweredLoop(GuessedReplies.madeUp())
-                .makingUp(this::restsOnLoop)
+        return new AnsweredLoop(GuessedReplies.madeUp(), new OwnModel(planner))
+                .makingUp(restingOnLoop())
                 .cutOffAfter(pointsBesideOthers + 1)
                 .running(planner.startUnplanned(rounding));
     }

@@ -1,6 +1,6 @@
 package org.larkspur.accuracy.proof;
 
-import java.util.Arrays;
+import java.util.function.ToDoubleFunction;
 import org.larkspur.planner.loops.LogisticModel;
 
 /**
@@ -15,7 +15,7 @@ public final class DescentBound extends LoopErrors {
     private static final double BEND = 0.05;
 
     /** Covers the rounding of the bounds' own arithmetic, and products of errors that are left out. */
-    private static final double MARGIN = 1.001;
+    static final double MARGIN = 1.001;
 
     private final Recurrence rule;
     private final Curvature rows;
@@ -30,8 +30,8 @@ public final class DescentBound extends LoopErrors {
     private EvaluatedPath.SlopeChange drift = EvaluatedPath.SlopeChange.NONE;
     private int lastPoint;
     private double lastStep;
-    private double[] gap;
-    private double[] nextGap;
+    private Course gaps;
+    private Course points;
     private double radius;
     private double lengthOfNextGap;
 
@@ -48,6 +48,8 @@ public final class DescentBound extends LoopErrors {
         this.stiffest = stiffest(loop, rows);
         this.steadyRatio = steadyRatio(loop, rows);
         this.expected = rule.start();
+        this.gaps = Course.START;
+        this.points = Course.START;
     }
 
     private static double steepest(Recognition loop, Curvature rows) {
@@ -76,25 +78,22 @@ public final class DescentBound extends LoopErrors {
 
     @Override
     double gradientAt(Point point) {
-        double[] found = path.gap(point.number(), point.value());
-        double[] before = gap == null ? new double[found.length] : gap;
-        double[] foreseen = gap == null ? before : nextGap;
-        double[] surprise = new double[found.length];
-        Arrays.setAll(surprise, cell -> found[cell] - foreseen[cell]);
+        boolean first = energy == null;
+        gaps = gaps.then(path.gap(point.number(), point.value()), rule.momentum());
+        points = points.then(point.value().values(), rule.momentum());
         double reach = path.reach(point.number());
-        double rounding = Norms.PLACE * (reach + 2 * Norms.of(found));
-        double apart = Norms.of(found) + rounding;
+        double rounding = Norms.PLACE * (reach + 2 * gaps.length());
+        double apart = ofGap(Course::length) + rounding;
+
         double step = expected.stepTo(point.error());
         // A gap's rounding is in this turn's second difference, and in those of the next two.
-        energy = after(point.error(), step, Norms.of(surprise) + 4 * rounding);
+        energy = after(point.error(), step, ofGap(Course::surprise) + 4 * rounding);
         expected = expected.after(point.error(), step, sources.count());
-        drift = rule.momentum() == 0 ? drift : path.drift(gap == null ? point.number() : lastPoint, point.number());
+        drift = rule.momentum() == 0 ? drift : path.drift(first ? point.number() : lastPoint, point.number());
         lastPoint = point.number();
         lastStep = step;
-        gap = found;
-        nextGap = new double[found.length];
-        Arrays.setAll(nextGap, cell -> found[cell] + rule.momentum() * (found[cell] - before[cell]));
-        lengthOfNextGap = Norms.of(nextGap) + 3 * rounding;
+        lengthOfNextGap = ofGap(Course::lengthOfNext) + 3 * rounding;
+
         double error = energy.error();
         radius = error + apart;
         double ofReply = ofReply(point, radius, reach);
@@ -102,8 +101,14 @@ public final class DescentBound extends LoopErrors {
         return MARGIN * (ofReply + rows.largest() / 4 * error);
     }
 
+    /** Rounded scales add a fixed multiple of the point to its gap. */
+    private double ofGap(ToDoubleFunction<Course> measure) {
+        return (1 + replies.ofScales()) * measure.applyAsDouble(gaps)
+                + replies.ofScales() * measure.applyAsDouble(points);
+    }
+
     private double ofReply(Point point, double within, double reach) {
-        return replies.ofGradient(point.value().values(), within, reach, path.misfit());
+        return replies.ofGradient(point.value().values(), path.gradient(point.number()), within, reach, path.misfit());
     }
 
     private Energy after(LinearError next, double step, double ofGaps) {
@@ -120,12 +125,11 @@ public final class DescentBound extends LoopErrors {
     @Override
     double lossAt(Point point) {
         double reach = path.reach(point.number());
-        double apart = point.radius() + Norms.of(path.gap(point.number(), point.value())) + Norms.PLACE * reach;
+        double apart = point.radius()
+                + Norms.of(path.gap(point.number(), point.value()))
+                + (Norms.PLACE + replies.ofScales()) * reach;
         double slope = Norms.of(path.gradient(point.number())) + ofReply(point, apart, reach);
-        return MARGIN
-                * (slope * apart
-                        + rows.largest() * apart * apart / 8
-                        + replies.ofLoss(point.value().values(), apart, reach, mostScore));
+        return MARGIN * replies.ofLoss(point.value().values(), slope, apart, reach, mostScore);
     }
 
     /** The value is taken for the next point, or for a multiple of the last one, whichever leaves less over. */
@@ -133,7 +137,8 @@ public final class DescentBound extends LoopErrors {
     double radiusOf(LinearError error) {
         double asNext = after(error, expected.stepTo(error), 0).error() + lengthOfNextGap;
         LinearError last = expected.point();
-        double share = error.multipleOf(sources.ofGradient(0), 0) / last.multipleOf(sources.ofGradient(0), 0);
+        double share = error.multipleOf(sources.ofGradient(0), error.firstGroup())
+                / last.multipleOf(sources.ofGradient(0), error.firstGroup());
         if (!Double.isFinite(share)) {
             return asNext;
         }

@@ -9,7 +9,9 @@ import java.util.Arrays;
 final class LinearError {
     static final LinearError NONE = new LinearError(new double[][] {{}});
 
+    /** Null for a group that the vector lacks, as coefficients lack an intercept that is kept apart from them. */
     private final double[][] multiples;
+
     private double length = -1;
 
     private LinearError(double[][] multiples) {
@@ -22,6 +24,32 @@ final class LinearError {
 
     int groups() {
         return multiples.length;
+    }
+
+    /** The first in which the vector has cells. */
+    int firstGroup() {
+        return multiples[0] == null ? 1 : 0;
+    }
+
+    boolean lacksAGroup() {
+        return in(0) == null || in(1) == null;
+    }
+
+    /** Of the cells in one group, as a vector of their own. */
+    LinearError only(int group) {
+        return beside(group, null);
+    }
+
+    /** Of a vector with this one in a group, and exact zeros in the other. */
+    LinearError paddedFrom(int group) {
+        return beside(group, new double[0]);
+    }
+
+    private LinearError beside(int group, double[] other) {
+        Unproved.unless(groups() == 1 || in(1 - group) == null, "it mixes its intercept with its other coefficients");
+        double[][] both = {other, other};
+        both[group] = in(group);
+        return new LinearError(both);
     }
 
     double multipleOf(int source, int group) {
@@ -48,6 +76,9 @@ final class LinearError {
         for (int group = 0; group < sum.length; group++) {
             double factor = factors[Math.min(group, factors.length - 1)];
             double[] theirs = other.in(group);
+            if (in(group) == null || theirs == null) {
+                continue;
+            }
             double[] cells =
                     Arrays.copyOf(in(group), Math.max(rounding + 1, Math.max(in(group).length, theirs.length)));
             for (int source = 0; source < theirs.length; source++) {
@@ -76,6 +107,9 @@ final class LinearError {
         for (int group = 0; group < ofGroups.length; group++) {
             double[] own = in(group);
             double[] theirs = other.in(group);
+            if (own == null || theirs == null) {
+                continue;
+            }
             double sum = 0;
             for (int source = 0; source < Math.max(own.length, theirs.length); source++) {
                 double taken = source < theirs.length ? factor * theirs[source] : 0;

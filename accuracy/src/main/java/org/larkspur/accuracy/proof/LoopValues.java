@@ -12,6 +12,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.language.RangeObserver;
+import org.larkspur.planner.loops.Part;
 import org.larkspur.planner.loops.Score;
 import org.larkspur.planner.loops.ScoreFold;
 
@@ -167,8 +168,9 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
     private Optional<Vector> multiple(BinaryOp function, RangedMatrix operand, RangedMatrix by, Matrix result) {
         Factor factor = Factor.of(function, by);
         return vectorOf(operand, result)
-                .flatMap(
-                        vector -> sources.byGroup(factor.cells).map(byGroup -> times(vector, factor, byGroup, result)));
+                .flatMap(vector -> sources.byGroup(factor.cells)
+                        .filter(byGroup -> byGroup.length == 1 || !vector.error.lacksAGroup())
+                        .map(byGroup -> times(vector, factor, byGroup, result)));
     }
 
     private Vector times(Vector vector, Factor factor, double[] byGroup, Matrix result) {
@@ -266,11 +268,18 @@ final class LoopValues implements ScoreFold.Vectors<LoopValues.Vector> {
             return constant(
                     coefficients, radiiOfConstants.getOrDefault(coefficients.values(), Double.POSITIVE_INFINITY));
         }
-        return new Vector(
-                coefficients,
-                ball.error.orElseThrow(
-                        () -> new Unproved("its coefficients are not a sum of multiples of its gradients")),
-                ball.radius);
+        return ball.error
+                .map(error -> new Vector(coefficients, error, ball.radius))
+                .orElseGet(() -> constant(coefficients, ball.radius));
+    }
+
+    @Override
+    public Vector padded(Vector part, Part where, int width) {
+        return new Vector(where.padded(part.value, width), part.error.paddedFrom(groupOf(where)), part.radius);
+    }
+
+    static int groupOf(Part part) {
+        return part == Part.INTERCEPT ? 1 : 0;
     }
 
     @Override

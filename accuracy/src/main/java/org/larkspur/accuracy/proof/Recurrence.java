@@ -39,7 +39,9 @@ public record Recurrence(double momentum, boolean nesterov, List<Double> ridges)
     record Expectation(Recurrence rule, LinearError point, LinearError coasting, LinearError slope, int gradient) {
         /** The step that would lead to this next point. */
         double stepTo(LinearError next) {
-            return gradient < 0 ? 0 : Math.max(0, -next.multipleOf(gradient, 0)) / (1 + rule.lookahead());
+            return gradient < 0
+                    ? 0
+                    : Math.max(0, -next.multipleOf(gradient, next.firstGroup())) / (1 + rule.lookahead());
         }
 
         /** Bounds all of the next point's error that the rule does not explain: new roundings, and a rule that is wrong. */

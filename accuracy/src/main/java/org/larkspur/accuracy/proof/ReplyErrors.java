@@ -6,6 +6,8 @@ import org.larkspur.planner.loops.LogisticModel;
 /**
  * How far the sites' gradient or loss at a point may be from the exact one at the same point: by their own arithmetic, and by rounded
  * values in the rows' recipes, such as the means that centre the columns. No residual is larger than its row's weight.
+ *
+ * <p>An error in a whole column's scale is left out, since it only moves the point: see {@link #ofScales}.
  */
 final class ReplyErrors {
     /** A site may scale a product in place of each cell. */
@@ -16,6 +18,7 @@ final class ReplyErrors {
     private final Curvature rows;
     private final double[] absolute;
     private final double[] relative;
+    private final double ofScales;
     private final double ofWeight;
     private final double ofOffset;
     private final boolean hasOffset;
@@ -24,31 +27,50 @@ final class ReplyErrors {
         this.rows = rows;
         List<RowErrors.Cell> design = errors.of(model.design());
         this.absolute = design.stream().mapToDouble(RowErrors.Cell::absolute).toArray();
-        this.relative =
-                design.stream().mapToDouble(cell -> cell.relative() + OF_A_CELL).toArray();
+        this.relative = design.stream()
+                .mapToDouble(cell -> cell.relative() - cell.common() + OF_A_CELL)
+                .toArray();
+        this.ofScales =
+                design.stream().mapToDouble(RowErrors.Cell::common).max().orElseThrow();
         this.ofWeight = errors.of(model.weight()).getFirst().relative();
         this.hasOffset = model.hasOffset();
         this.ofOffset = hasOffset ? errors.of(model.offset()).getFirst().relative() + Norms.PLACE : 0;
     }
 
     /**
+     * With columns that are scaled by S, the loss at w is the unscaled one at S w, and the gradient is S times the one there. This is
+     * how far the cells of S may be from 1.
+     */
+    double ofScales() {
+        return ofScales;
+    }
+
+    /**
      * @param radius the bound holds for all points so near to this one
      * @param reach see {@link EvaluatedPath#reach}
      */
-    double ofGradient(double[] point, double radius, double reach, double misfit) {
+    double ofGradient(double[] point, double[] gradient, double radius, double reach, double misfit) {
         // A site that shares its products among the points may add terms of twice the size.
         double ofSum = (misfit > 0 ? 2 : 1) * Norms.OF_A_SUM;
         return Math.sqrt(rows.largest()) * ofScores(point, radius, reach) / 4
                 + Math.sqrt(rows.largest() * rows.weight()) * (misfit + OF_A_SIGMOID + 2 * ofWeight)
                 + Math.sqrt(rows.trace() * rows.weight()) * (ofSum + Norms.largest(relative))
-                + rows.weight() * Norms.of(absolute);
+                + rows.weight() * Norms.of(absolute)
+                + ofScales * Norms.of(gradient);
     }
 
-    double ofLoss(double[] point, double radius, double reach, double mostScore) {
+    /**
+     * From the loss at any point within the radius.
+     *
+     * @param slope bounds the exact gradient at the point that was evaluated
+     */
+    double ofLoss(double[] point, double slope, double radius, double reach, double mostScore) {
         double scores = hasOffset
                 ? rows.weight() * mostScore
                 : Math.sqrt(rows.largest() * rows.weight()) * (Norms.of(point) + radius);
-        return Math.sqrt(rows.weight()) * ofScores(point, radius, reach)
+        return slope * radius
+                + rows.largest() * radius * radius / 8
+                + Math.sqrt(rows.weight()) * ofScores(point, radius, reach)
                 + (Norms.OF_A_SUM + 2 * ofWeight + ofOffset) * (rows.weight() + 2 * scores);
     }
 

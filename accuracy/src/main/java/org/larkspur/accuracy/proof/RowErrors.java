@@ -29,12 +29,17 @@ final class RowErrors {
      *
      * @param size bounds |x|, and is infinite for a dataset's cell
      * @param whole whether it is a small whole number
+     * @param common the part of the relative error that is one factor in all rows, as that of a column's deviation is
      */
-    record Cell(double absolute, double relative, double size, boolean whole) {
+    record Cell(double absolute, double relative, double size, boolean whole, double common) {
         static final Cell DATA = new Cell(0, 0, Double.POSITIVE_INFINITY, false);
         static final Cell FLAG = new Cell(0, 0, 1, true);
         static final Cell OF_A_LIBRARY = new Cell(0, OF_A_FUNCTION, Double.POSITIVE_INFINITY, false);
         static final Cell UNKNOWN = new Cell(Double.POSITIVE_INFINITY, 0, Double.POSITIVE_INFINITY, false);
+
+        Cell(double absolute, double relative, double size, boolean whole) {
+            this(absolute, relative, size, whole, 0);
+        }
 
         static Cell of(double value, double radius) {
             double size = Math.abs(value);
@@ -42,7 +47,7 @@ final class RowErrors {
                 return new Cell(0, 0, Double.isNaN(size) ? 0 : size, size == Math.rint(size) && size < 0x1p20);
             }
             return radius < MOST_RELATIVE * size
-                    ? new Cell(0, radius / size, size, false)
+                    ? new Cell(0, radius / size, size, false, radius / size)
                     : new Cell(radius, 0, size, false);
         }
 
@@ -138,7 +143,7 @@ final class RowErrors {
                         ? 1 / Math.abs(row.get(0, Math.min(col, row.cols() - 1)))
                         : Double.POSITIVE_INFINITY;
                 yield right.absolute == 0
-                        ? product(left, new Cell(0, right.relative / (1 - right.relative), size, false))
+                        ? product(left, new Cell(0, right.relative / (1 - right.relative), size, false, right.common))
                         : Cell.UNKNOWN;
             }
             case POWER ->
@@ -175,7 +180,8 @@ final class RowErrors {
                         + left.absolute * right.absolute,
                 left.relative + right.relative + left.relative * right.relative + Norms.PLACE,
                 size,
-                false);
+                false,
+                left.common + right.common);
     }
 
     /** The operands can change places only where they are about equal, and so no larger than the smaller of their sizes. */

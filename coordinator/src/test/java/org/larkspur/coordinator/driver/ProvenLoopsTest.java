@@ -21,7 +21,7 @@ class ProvenLoopsTest {
     private final MemoryConsortium consortium = new MemoryConsortium().atLenders("D", DescentsTest.loans());
     private final Scripts scripts = new Scripts(consortium, """
             D = read('D'); X = D[, 1:8]; y = D[, 9]; weight = D[, 11]; amount = D[, 12]; m = weight > 0.8; s = 2 * y - 1
-            n = nrow(X); B = matrix(0, 8, 1); v = B; u = B; old = 9; score = X %*% B; losses = matrix(0, 200, 1)
+            n = nrow(X); B = matrix(0, 8, 1); v = B; u = B; old = 9; b = 0; vb = 0; score = X %*% B; losses = matrix(0, 200, 1)
             spared = matrix(1, 8, 1); spared[1, 1] = 0
             """);
 
@@ -60,6 +60,13 @@ class ProvenLoopsTest {
                 DESCENT + "; if (i %% 50 == 0) { print('right ' + mean((X %*% B > 0) == y)) }",
                 "g = G; B = B - g; if (sqrt(sum(g ^ 2)) < 1e-4) { i = 999 }",
                 "z = X %*% B; l = mean(log(1 + exp(z)) - y * z); B = B - 0.2 * G; if (abs(l - old) < 1e-5) { i = 999 }; old = l",
+                "r = sigmoid(X %*% B + b) - y; B = B - 0.2 * (t(X) %*% r / n + 0.01 * B); b = b - 0.2 * mean(r); losses[i, 1] = b",
+                "z = b + X %*% B; r = -s / (1 + exp(s * z)); losses[i, 1] = mean(log(1 + exp(-s * z))); b = b - 0.2 * sum(r) / n; B = B - 0.2 * t(X) %*% r / n",
+                "v = 0.8 * v - 0.1 * t(X) %*% (1 / (1 + exp(-X %*% B - b)) - y) / n; vb = 0.8 * vb - 0.1 * mean(1 / (1 + exp(-X %*% B - b)) - y); B = B + v; b = b + vb",
+                "if (i == 1) { score = score + b }; r = sigmoid(score) - y; g = t(X) %*% r / n; B = B - 0.2 * g; score = score - 0.2 * (X %*% g) - 0.2 * mean(r)",
+                "p = sigmoid(max(min(X %*% B, 30), -30)); q = min(max(p, 1e-7), 1 - 1e-7); losses[i, 1] = -mean(y * log(q) + (1 - y) * log(1 - q)); B = B - 0.2 * t(X) %*% (p - y) / n",
+                "p = sigmoid(X %*% B); print(-mean(y * log(p + 1e-12) + (1 - y) * log(1 - p + 1e-12))); " + DESCENT,
+                "z = X %*% B; print(sum(log(1 + exp(-s * z)) * (1 - m))); B = B - 0.2 * t(X) %*% ((sigmoid(z) - y) * m) / n",
                 DESCENT + "; u = u + B / 200; if (i == 200) { B = u }",
             })
     void runsAheadAndIsWithinItsBound(String step) throws InterruptedException {
@@ -99,15 +106,21 @@ class ProvenLoopsTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "g = G; v = 0.9 * v + g ^ 2; B = B - 0.01 * g / sqrt(v + 0.01) | not a sum of multiples",
-                "B = B - 0.2 * G; B = sign(B) * max(abs(B) - 1e-4, 0) | not a sum of multiples",
+                "g = G; v = 0.9 * v + g ^ 2; B = B - 0.01 * g / sqrt(v + 0.01) | not a gradient step",
+                "B = B - 0.2 * G; B = sign(B) * max(abs(B) - 1e-4, 0) | not a gradient step",
                 "v = i / (i + 3) * v - 0.01 * G; B = B + v | a fixed momentum",
                 "B = B - (0.1 + 0.1 * spared) * G | one step size",
                 "B = B - 0.2 * (G - 0.001 * B) | a fixed ridge",
                 "B = B - 0.2 * G; if (i == 150) { B = B / 2 } | a fixed ridge",
                 "B = B + 0.001 * G | a gradient step",
                 "B = B - 0.2 * G; losses[i, 1] = mean(sigmoid(X %*% B)) | many other round trips",
-                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B + as.scalar(B[1, 1])) - y) / n | same rows and columns",
+                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B + as.scalar(B[1, 1])) - y) / n | not a gradient step",
+                "B = B - 0.2 * t(X) %*% (sigmoid(X %*% B + weight * as.scalar(B[1, 1])) - y) / n | same rows and columns",
+                "r = sigmoid(X %*% B + b) - y; B = B - 0.2 * t(X) %*% r / n; b = b - 0.1 * mean(r) | one step size",
+                "r = sigmoid(X %*% B + b) - y; B = B - 0.2 * t(X) %*% r / n; b = b - 0.2 * mean(sigmoid(X %*% B + b) - y) | one step size",
+                "r = sigmoid(X %*% B + b) - y; B = (1 - 0.1 * spared) * B - 0.2 * t(X) %*% r / n; b = b - 0.2 * mean(r) | not a gradient step",
+                "B = B - 0.2 * t(X) %*% (max(sigmoid(X %*% B), 0.1) - y) / n | logistic descent",
+                "B = B - 0.2 * t(X) %*% (sigmoid(min(X %*% B, 1)) - y) / n | logistic descent",
                 "B = B - 0.1 * t(X) %*% tanh(X %*% B - amount) / n | logistic descent",
             })
     void isSteppedWithoutATryAndExplainSaysWhy(String step, String reason) throws InterruptedException {
@@ -119,7 +132,13 @@ class ProvenLoopsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mean((z > 0) == y)", "mean(sigmoid(z))", "sum(sigmoid(z) * weight * m) / sum(weight * m)"})
+    @ValueSource(
+            strings = {
+                "mean((z > 0) == y)",
+                "mean(sigmoid(z))",
+                "sum(sigmoid(z) * weight * m) / sum(weight * m)",
+                "sum(log(1 + exp(-s * z)) * m) / sum(m)"
+            })
     void theSitesConfirmWhatIsWrittenOfTheScores(String measure) throws InterruptedException {
         String script = loop(DESCENT) + "; z = X %*% B[1:8, ]; B = " + measure;
         assertThat(withinItsBound(script, Scripts.PREDICTED).prediction().iterations())

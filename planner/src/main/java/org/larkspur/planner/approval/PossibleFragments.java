@@ -104,7 +104,7 @@ final class PossibleFragments {
 
     private static List<Fragment> aheadOf(LogisticAggregate found, CallSite origin, SiteGroups groups) {
         ModelQuestions questions = new ModelQuestions(found.model(), origin, groups);
-        return !found.isLoss() && questions.cover(found) ? questions.examples() : List.of();
+        return found.isGradientOfColumns() && questions.cover(found) ? questions.examples() : List.of();
     }
 
     /** What the two sites are sent in place of a table that spans them. */

@@ -1,10 +1,12 @@
 package org.larkspur.planner.loops;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -20,20 +22,30 @@ import org.larkspur.planner.loops.ScoreTerm.Kind;
 
 /**
  * Finds which of a run's aggregates are logistic gradients and losses. It goes by identities of exact arithmetic, and never by
- * values. It takes a constant of 0, 1, -1 or 2 for exact, and whatever it does not know for a column that stays the same in
+ * the rows' values. It takes a constant of 0, 1, -1 or 2 for exact, and whatever it does not know for a column that stays the same in
  * every turn. A proof must check both.
  */
 public final class LogisticReader {
+    /** How far each of the {@link #clamps} may be from its exact value. */
+    public static final double PLAY_OF_A_CLAMP = 1e-9;
+
     private static final int MOST_FACTORS = 8;
     private static final RowExpr TWO = RowExpr.constant(2);
 
     private final Map<RowExpr, Optional<ScoreTerm>> terms = new IdentityHashMap<>();
 
+    private final Set<Double> clamps = new HashSet<>();
+
+    /** The limits that it has so far taken to be out of any row's reach. */
+    public Set<Double> clamps() {
+        return clamps;
+    }
+
     public Optional<LogisticAggregate> read(Fragment aggregate) {
         return switch (aggregate) {
             case Fragment.Cross(Cohort cohort, RowExpr left, RowExpr right) -> gradient(cohort, List.of(left, right));
             case Fragment.Sums(Cohort cohort, RowExpr input)
-            when input.cols() == 1 -> termOf(input).flatMap(term -> aggregateOf(cohort, term, true));
+            when input.cols() == 1 -> termOf(input).flatMap(term -> lossOrIntercept(cohort, term));
             case Fragment.Sums(Cohort cohort, RowExpr input) when multiplies(input) -> gradient(cohort, input.inputs());
             default -> Optional.empty();
         };
@@ -43,7 +55,14 @@ public final class LogisticReader {
         int wide = sides.getFirst().cols() > 1 ? 0 : 1;
         return termOf(sides.get(1 - wide))
                 .flatMap(term -> withWeightOf(sides.get(wide), term))
-                .flatMap(term -> aggregateOf(cohort, term, false));
+                .flatMap(term ->
+                        aggregateOf(cohort, term, false, term.curve().score().hasIntercept() ? Part.SLOPES : Part.ALL));
+    }
+
+    private static Optional<LogisticAggregate> lossOrIntercept(Cohort cohort, ScoreTerm term) {
+        return aggregateOf(cohort, term, true, Part.ALL)
+                .or(() -> aggregateOf(cohort, term, false, Part.INTERCEPT)
+                        .filter(found -> found.score().hasIntercept()));
     }
 
     /** Empty unless the columns are the term's design, or that times one column. */
@@ -55,7 +74,7 @@ public final class LogisticReader {
                 : Optional.of(term).filter(_ -> columns.equals(design));
     }
 
-    private static Optional<LogisticAggregate> aggregateOf(Cohort cohort, ScoreTerm term, boolean isLoss) {
+    private static Optional<LogisticAggregate> aggregateOf(Cohort cohort, ScoreTerm term, boolean isLoss, Part part) {
         Curve curve = term.curve();
         boolean lacksLabel = curve.kind() == (isLoss ? Kind.SOFTPLUS : Kind.SIGMOID);
         // With labels s of 1 and -1, the loss is softplus(-s * z), and the residual -s * sigmoid(-s * z).
@@ -74,9 +93,10 @@ public final class LogisticReader {
                 .reduce(times)
                 .orElse(RowExpr.ONE);
         return Optional.of(new LogisticAggregate(
-                new LogisticModel(cohort, score.design(), signed ? zeroOrOne(column) : column, weight, score.offset()),
+                new LogisticModel(cohort, score.columns(), signed ? zeroOrOne(column) : column, weight, score.offset()),
                 score,
                 isLoss,
+                part,
                 factors.stream().filter(LogisticReader::isNumber).reduce(sign, times),
                 signed,
                 term.mostScore()));
@@ -147,7 +167,10 @@ public final class LogisticReader {
                 && term.isLinear()
                 && column.op() instanceof RowOp.Constant(Matrix number)
                 && (function == BinaryOp.DIVIDE || Math.abs(number.get(0, 0)) != 1)) {
-            return Optional.of(ScoreTerm.of(Score.of(term.curve().score().design(), node)));
+            return Optional.of(ScoreTerm.of(term.curve().score().within(node, false)));
+        }
+        if (function.adds() && term.isLinear() && column.op() instanceof RowOp.Constant) {
+            return Optional.of(ScoreTerm.of(term.curve().score().within(node, true)));
         }
         return switch (function) {
             case ADD -> term.plus(column, false);
@@ -160,14 +183,26 @@ public final class LogisticReader {
                 left.isPresent()
                         ? Optional.of(term.times(RowExpr.ONE.zip(BinaryOp.DIVIDE, column)))
                         : term.reciprocal().map(sigmoid -> sigmoid.times(column));
+            case MIN, MAX -> clamped(term, function, column);
             default -> Optional.empty();
         };
+    }
+
+    private Optional<ScoreTerm> clamped(ScoreTerm term, BinaryOp function, RowExpr column) {
+        if (!(column.op() instanceof RowOp.Constant(Matrix limit))) {
+            return Optional.empty();
+        }
+        Optional<ScoreTerm> same = term.clamped(function == BinaryOp.MIN, limit.get(0, 0));
+        same.ifPresent(_ -> clamps.add(limit.get(0, 0)));
+        return same;
     }
 
     private Optional<ScoreTerm> ofTwoTerms(RowExpr node, BinaryOp function, ScoreTerm left, ScoreTerm right) {
         RowExpr design = left.curve().score().design();
         if (left.isLinear() && right.isLinear()) {
-            return Optional.of(ScoreTerm.of(Score.of(design, node)))
+            return Optional.of(ScoreTerm.of(left.curve()
+                            .score()
+                            .within(node, right.curve().score().hasIntercept())))
                     .filter(_ -> function.adds()
                             && design.equals(right.curve().score().design()));
         }

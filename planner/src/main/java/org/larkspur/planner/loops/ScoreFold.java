@@ -26,6 +26,8 @@ public final class ScoreFold<T> {
     public interface Vectors<T> {
         T of(Matrix coefficients);
 
+        T padded(T part, Part where, int width);
+
         /** @param function adds or subtracts */
         T sum(BinaryOp function, T left, T right);
 
@@ -34,7 +36,9 @@ public final class ScoreFold<T> {
     }
 
     private final Vectors<T> vectors;
-    private final Lru<Same, T> known = new Lru<>(REMEMBERED);
+    private final Lru<Same, Cells<T>> known = new Lru<>(REMEMBERED);
+
+    private record Cells<T>(T vector, Part part) {}
 
     /** Two recipes with the same bits may have come from values with different errors. */
     private record Same(RowExpr node) {
@@ -62,6 +66,11 @@ public final class ScoreFold<T> {
             }
 
             @Override
+            public Matrix padded(Matrix part, Part where, int width) {
+                return where.padded(part, width);
+            }
+
+            @Override
             public Matrix sum(BinaryOp function, Matrix left, Matrix right) {
                 return Cellwise.zip(function, left, right);
             }
@@ -74,34 +83,49 @@ public final class ScoreFold<T> {
     }
 
     public T of(Score score) {
-        Map<RowExpr, T> found = new IdentityHashMap<>();
+        int width = score.design().cols() + 1;
+        Map<RowExpr, Cells<T>> found = new IdentityHashMap<>();
         Predicate<RowExpr> needsNoVisit = node -> {
             known.find(new Same(node)).or(() -> ofProduct(node)).ifPresent(value -> found.put(node, value));
             return found.containsKey(node) || !node.variesByRow();
         };
         for (RowExpr node : RowExpr.inputsFirst(List.of(score.products()), needsNoVisit)) {
-            found.put(node, known.keep(new Same(node), ofStep(node, found)));
+            found.put(node, known.keep(new Same(node), ofStep(node, found, width)));
         }
-        return signed(found.get(score.products()), score.negated());
+        return signed(found.get(score.products()).vector, score.negated());
     }
 
-    private Optional<T> ofProduct(RowExpr node) {
+    private Optional<Cells<T>> ofProduct(RowExpr node) {
         return node.op() instanceof RowOp.Product(Matrix coefficients)
-                ? Optional.of(signed(vectors.of(coefficients), Score.isNegation(node.input(0))))
+                ? Optional.of(new Cells<>(signed(vectors.of(coefficients), Score.negatesDesign(node)), Part.SLOPES))
                 : Optional.empty();
     }
 
-    private T ofStep(RowExpr node, Map<RowExpr, T> inputs) {
+    private Cells<T> ofStep(RowExpr node, Map<RowExpr, Cells<T>> inputs, int width) {
+        int at = node.input(0).variesByRow() ? 0 : 1;
+        Cells<T> operand = inputs.get(node.input(at));
         if (!(node.op() instanceof RowOp.Binary(BinaryOp function))) {
-            return signed(inputs.get(node.input(0)), Score.isNegation(node));
-        } else if (function.adds()) {
-            return vectors.sum(function, inputs.get(node.input(0)), inputs.get(node.input(1)));
+            return new Cells<>(signed(operand.vector, Score.isNegation(node)), operand.part);
+        } else if (!function.adds()) {
+            return new Cells<>(vectors.scaled(function, operand.vector, numberIn(node.input(1 - at))), operand.part);
         }
-        int vector = node.input(0).variesByRow() ? 0 : 1;
-        return vectors.scaled(
-                function,
-                inputs.get(node.input(vector)),
-                ((RowOp.Constant) node.input(1 - vector).op()).row());
+        Cells<T> left = termOf(node.input(0), inputs);
+        Cells<T> right = termOf(node.input(1), inputs);
+        return left.part == right.part
+                ? new Cells<>(vectors.sum(function, left.vector, right.vector), left.part)
+                : new Cells<>(vectors.sum(function, whole(left, width), whole(right, width)), Part.ALL);
+    }
+
+    private Cells<T> termOf(RowExpr node, Map<RowExpr, Cells<T>> inputs) {
+        return node.variesByRow() ? inputs.get(node) : new Cells<>(vectors.of(numberIn(node)), Part.INTERCEPT);
+    }
+
+    private T whole(Cells<T> some, int width) {
+        return some.part == Part.ALL ? some.vector : vectors.padded(some.vector, some.part, width);
+    }
+
+    private static Matrix numberIn(RowExpr constant) {
+        return ((RowOp.Constant) constant.op()).row();
     }
 
     private T signed(T vector, boolean negated) {

@@ -16,6 +16,9 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
     private static final double BEFORE_OVERFLOW = 512;
     private static final double BEFORE_CANCELLATION = 16;
 
+    /** Within that size, no probability comes so near to 0 or 1. */
+    private static final double LEAST_PROBABILITY = 1.1e-7;
+
     /** Functions of t, which is the score z or, if the curve has a column, that column times z. */
     enum Kind {
         SCORE,
@@ -50,9 +53,12 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
                 new Curve(Kind.SCORE, score, Optional.empty()), false, List.of(), Double.POSITIVE_INFINITY);
     }
 
-    /** Whether it is only a sum of products with the design. */
+    /** Whether it is only a sum of products with the design, and perhaps of numbers. */
     boolean isLinear() {
-        return curve.kind == Kind.SCORE && factors.isEmpty() && !curve.score.hasOffset();
+        return curve.kind == Kind.SCORE
+                && factors.isEmpty()
+                && !curve.score.hasOffset()
+                && Double.isInfinite(mostScore);
     }
 
     ScoreTerm negate() {
@@ -93,17 +99,21 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
         return curve.kind == Kind.EXP
                         && divisor.isBare(Kind.ONE_PLUS_EXP)
                         && divisor.curve.as(Kind.EXP).equals(curve)
-                ? Optional.of(new ScoreTerm(curve.as(Kind.SIGMOID), negative, factors, BEFORE_OVERFLOW))
+                ? Optional.of(new ScoreTerm(
+                        curve.as(Kind.SIGMOID), negative, factors, within(divisor.within(BEFORE_OVERFLOW))))
                 : Optional.empty();
     }
 
     /** @param ofDifference whether the script made the term by subtracting, as in {@code 1 - p} */
     Optional<ScoreTerm> log(boolean ofDifference) {
         if (isBare(Kind.ONE_PLUS_EXP)) {
-            return bare(curve.as(Kind.SOFTPLUS), false, BEFORE_OVERFLOW);
+            return bare(curve.as(Kind.SOFTPLUS), false, within(BEFORE_OVERFLOW));
         }
         return isBare(Kind.SIGMOID)
-                ? bare(curve.as(Kind.SOFTPLUS).mirrored(), true, ofDifference ? BEFORE_CANCELLATION : BEFORE_OVERFLOW)
+                ? bare(
+                        curve.as(Kind.SOFTPLUS).mirrored(),
+                        true,
+                        within(ofDifference ? BEFORE_CANCELLATION : BEFORE_OVERFLOW))
                 : Optional.empty();
     }
 
@@ -117,7 +127,7 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
             RowExpr offset = opposed ? Score.minus(column) : column;
             return offset.equals(Score.ZERO)
                     ? Optional.empty()
-                    : bare(of(new Score(score.design(), score.products(), false, offset)).curve, negative, mostScore);
+                    : bare(of(score.withOffset(offset)).curve, negative, mostScore);
         } else if (curve.kind == Kind.EXP && !opposed && column.equals(RowExpr.ONE)) {
             return bare(curve.as(Kind.ONE_PLUS_EXP), negative, mostScore);
         } else if (curve.kind == Kind.SIGMOID && opposed && column.equals(RowExpr.ONE)) {
@@ -144,6 +154,20 @@ record ScoreTerm(Curve curve, boolean negative, List<RowExpr> factors, double mo
                         negative,
                         Math.min(mostScore, labelled.mostScore))
                 : Optional.empty();
+    }
+
+    /** A clamp that only guards against overflow, or the logarithm of zero, changes nothing while the scores are moderate. */
+    Optional<ScoreTerm> clamped(boolean fromAbove, double limit) {
+        boolean idle = isBare(Kind.SIGMOID)
+                ? (fromAbove ? 1 - limit : limit) <= LEAST_PROBABILITY
+                : curve.kind == Kind.SCORE
+                        && factors.isEmpty()
+                        && (fromAbove ? limit : -limit) >= BEFORE_CANCELLATION + 1;
+        return idle ? bare(curve, negative, BEFORE_CANCELLATION) : Optional.empty();
+    }
+
+    private double within(double most) {
+        return Math.min(mostScore, most);
     }
 
     private boolean isBare(Kind wanted) {
