@@ -18,6 +18,9 @@ final class CoordinatorHeap {
     /** What a job computes in a round lives for a second or so, and should not make the heap grow. */
     private static final long ALLOCATED_BETWEEN_COLLECTIONS = 768 * MIB;
 
+    /** Each collection visits all that lives, and that grows with the jobs that compute at once ({@code journal/1807}). */
+    private static final long ALLOCATED_BY_EACH_CORE = 64 * MIB;
+
     /** A deposed leader allocates next to nothing, and would otherwise never collect what its jobs left. */
     private static final int IDLE_MILLIS = 10_000;
 
@@ -26,10 +29,10 @@ final class CoordinatorHeap {
     private CoordinatorHeap() {}
 
     /** The operator's flags come last, and so prevail. */
-    static List<String> flags(long machineBytes, List<String> operatorFlags) {
+    static List<String> flags(long machineBytes, int cores, List<String> operatorFlags) {
         long heap = Math.clamp(machineBytes / 4 / MIB, 1024, 16_384) * MIB;
         List<String> flags = new ArrayList<>(List.of("-Xms512m", "-Xmx" + heap / MIB + "m"));
-        flags.addAll(hasShenandoah() ? shenandoah(limitIn(operatorFlags, heap)) : g1(heap));
+        flags.addAll(hasShenandoah() ? shenandoah(limitIn(operatorFlags, heap), cores) : g1(heap));
         flags.addAll(operatorFlags);
         return flags;
     }
@@ -46,12 +49,13 @@ final class CoordinatorHeap {
     }
 
     /** Its usual heuristic would fill the whole heap with garbage before it collects. */
-    private static List<String> shenandoah(long heap) {
+    private static List<String> shenandoah(long heap, int cores) {
+        long allocated = Math.max(ALLOCATED_BETWEEN_COLLECTIONS, cores * ALLOCATED_BY_EACH_CORE);
         return List.of(
                 "-XX:+UseShenandoahGC",
                 "-XX:ShenandoahGCHeuristics=compact",
                 "-XX:+UnlockExperimentalVMOptions",
-                "-XX:ShenandoahAllocationThreshold=" + Math.clamp(100 * ALLOCATED_BETWEEN_COLLECTIONS / heap, 1, 25),
+                "-XX:ShenandoahAllocationThreshold=" + Math.clamp(100 * allocated / heap, 1, 25),
                 "-XX:ShenandoahGuaranteedGCInterval=" + IDLE_MILLIS,
                 "-XX:ShenandoahUncommitDelay=" + IDLE_MILLIS,
                 // The compact heuristic would drop the announcements that are kept for as long as there is room.

@@ -83,7 +83,10 @@ public final class JavaCommand {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         List<String> flags = nodeFlags();
-        flags.addAll(CoordinatorHeap.flags(memory, operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS")));
+        flags.addAll(CoordinatorHeap.flags(
+                memory,
+                Runtime.getRuntime().availableProcessors(),
+                operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS")));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
     }
 

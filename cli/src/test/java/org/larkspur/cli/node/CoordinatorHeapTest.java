@@ -24,7 +24,7 @@ class CoordinatorHeapTest {
         Path log = folder.resolve("output");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(CoordinatorHeap.flags(128 * GIB, List.of("-Xms32m", "-Xmx128m", "-Xlog:gc")));
+        command.addAll(CoordinatorHeap.flags(128 * GIB, 4, List.of("-Xms32m", "-Xmx128m", "-Xlog:gc")));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Load.class.getName()));
 
         Process process = new ProcessBuilder(command)
@@ -44,9 +44,15 @@ class CoordinatorHeapTest {
     void aHeapThatTheOperatorShrinksIsNotCollectedWithoutRest() {
         assumeTrue(CoordinatorHeap.hasShenandoah());
 
-        assertThat(CoordinatorHeap.flags(128 * GIB, List.of())).contains("-XX:ShenandoahAllocationThreshold=4");
-        assertThat(CoordinatorHeap.flags(128 * GIB, List.of("-Xmx8G", "-Xmx1g")))
+        assertThat(CoordinatorHeap.flags(128 * GIB, 4, List.of())).contains("-XX:ShenandoahAllocationThreshold=4");
+        assertThat(CoordinatorHeap.flags(128 * GIB, 4, List.of("-Xmx8G", "-Xmx1g")))
                 .contains("-XX:ShenandoahAllocationThreshold=25");
+    }
+
+    @Test
+    void moreCoresAllocateMoreBetweenCollections() {
+        assumeTrue(CoordinatorHeap.hasShenandoah());
+        assertThat(CoordinatorHeap.flags(128 * GIB, 32, List.of())).contains("-XX:ShenandoahAllocationThreshold=12");
     }
 
     /** Allocates half of the heap, which is too little to outrun a collector, and waits for a collection. */

@@ -1,8 +1,24 @@
 package org.larkspur.coordinator.driver;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.larkspur.accuracy.AccuracyCheck;
+import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.language.machine.Script;
+import org.larkspur.planner.Forcing;
+import org.larkspur.planner.Plan;
+import org.larkspur.planner.Planner;
 
 /** Conjugate gradient has one place to end, but rounding decides the way there. */
 class KeptIterateTest {
@@ -23,12 +39,40 @@ class KeptIterateTest {
             share = sum(u * b) / sum(w * b)
             """;
 
+    private final Random random = new Random(11);
+    private final Scripts.Cell cell =
+            (_, col) -> random.nextGaussian() * Math.sqrt(col < 10 ? 3000 / Math.pow(1.7, col) : (col - 8) / 20.0);
+    private final MemoryConsortium consortium = new MemoryConsortium().atLenders("X", Scripts.table(40, cell));
+
+    @Test
+    void aLoopThatHandsOnOnlyItsSolutionTakesFewerRuns() throws InterruptedException {
+        String plain = SHARE_AT_TURN_16.replace("if (k == 16) u = w", "");
+
+        assertThat(perturbedRunsOf(plain)).isBetween(8, 15);
+        assertThat(perturbedRunsOf(SHARE_AT_TURN_16)).isGreaterThanOrEqualTo(32);
+    }
+
+    private int perturbedRunsOf(String loop) throws InterruptedException {
+        Submission job = new Scripts(consortium, loop).submission("B = w");
+        Planner planner = new Planner(Script.compile(job.script()), job.args(), consortium.catalog(), consortium);
+        Plan plan = planner.plan(Forcing.parse(Map.of()));
+        AtomicInteger runs = new AtomicInteger();
+        try (Federation sites =
+                consortium.open(new AttemptId(new JobId("job"), 1), job, Set.of(new DatasetName("X")))) {
+            AccuracyCheck check = new AccuracyCheck(
+                    rounding -> {
+                        runs.addAndGet(rounding.isExact() ? 0 : 1);
+                        return planner.start(plan, rounding);
+                    },
+                    new SiteReplies(sites, new Combine()));
+            assertThat(check.run(1e-9, 2)).isInstanceOf(AccuracyVerdict.Vouched.class);
+        }
+        return runs.get();
+    }
+
     @Test
     void aCapThatHidesAnEarlyIterateFromTheFirstFewRunsIsRefused() {
-        Random random = new Random(11);
-        Scripts.Cell cell =
-                (_, col) -> random.nextGaussian() * Math.sqrt(col < 10 ? 3000 / Math.pow(1.7, col) : (col - 8) / 20.0);
-        Scripts scripts = new Scripts(new MemoryConsortium().atLenders("X", Scripts.table(40, cell)), SHARE_AT_TURN_16);
+        Scripts scripts = new Scripts(consortium, SHARE_AT_TURN_16);
         double cap = scripts.pooled("B = share").get(0, 0) * (1 + 1e-6);
         scripts.assertFails("B = min(" + cap + ", share)", ErrorCode.NUMERICALLY_UNSTABLE);
     }
