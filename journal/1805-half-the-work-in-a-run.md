@@ -17,15 +17,15 @@ Seconds in the first two rows' profiles:
 
 | Change | Before | After |
 |---|---|---|
-| What a table tells of the lines of X is kept from turn to turn (`PlacedLines`, `RecentLines`), and one pass finds it for a new line | 22.0 | 10.5 |
-| Those lines are disturbed once in a run (`LineRounding`) | 5.2 | 1.5 |
-| A perturbed run reads only the upper triangle (`SymmetricProduct`) | 10.9 | 7.7 |
-| `Noise` takes its sign without a branch | 6.5 | 4.1 |
-| The range replay takes over the run's largest decomposition | 10.1 | 7.7 |
-| Operands that are all numbers skip the checks for text and dates (`Naming.of` and its like) | 4.6 | 1.0 |
-| `InputsFirst` marks nodes in a table without entries | 4.1 | 1.5 |
-| A lineage is hashed in one call, by a digest that its thread keeps | 7.6 | 5.0 |
-| Cells are named without a lambda for each | 2.7 | 1.0 |
+| What a table tells of the lines of X is kept from turn to turn (`PlacedLines`, `RecentLines`), and one pass finds it for a new line | 23.2 | 10.8 |
+| Those lines are disturbed once in a run (`LineRounding`) | 3.4 | 0.8 |
+| A perturbed run reads only the upper triangle (`SymmetricProduct`) | 10.8 | 7.6 |
+| `Noise` takes its sign without a branch | 8.1 | 4.7 |
+| The range replay takes over the run's largest decomposition | 11.8 | 9.0 |
+| Operands that are all numbers skip the checks for text and dates (`Naming.of` and its like) | 7.3 | 2.4 |
+| `InputsFirst` marks nodes in a table without entries | 5.9 | 3.5 |
+| A lineage is hashed in one call, by a digest that its thread keeps | 7.6 | 5.3 |
+| Cells are named without a lambda for each | 3.0 | 1.0 |
 
 Some twenty streams became loops too. Their dispatch alone had been 5% of all samples, which JFR does not show and async-profiler does.
 

@@ -13,6 +13,7 @@ were still 58 of the leader's 227 CPU seconds, and no method had over 7% of a ru
 **The rule.** All of these must hold.
 
 1. The loop is the script's only one, and is entered at most once. After its tests it has no branch, call or `write`, and it shares no line with other statements.
+   It ends only on a count, or when the residual is under a fixed bound. A first version allowed any test, so an early iterate could have ended a run that was not drawn.
 2. A turn adds `step * p` to x, and `step * A p` to any other vector that the residual is made of. A is linear, and has nothing in it that the loop assigns, not even a counter.
    The step is the residual's square over a quadratic in p, and the next direction is the usual one.
 3. Liveness shows that nothing but x is read afterwards. That rules out the kept iterate which defeated 1610, and the count of turns too.

@@ -8,7 +8,7 @@ A descent was interpreted about 14 times: twice at admission, once to trace it, 
 
 | Change | Before | After |
 |---|---|---|
-| A guesser's later trials follow the recurrence, as differences from its first (`TrialDescent`) | 16.1 | 6.7 |
+| A guesser's later trials follow the recurrence, as differences from its first (`TrialDescent`) | 16.1 | 6.8 |
 | A trace keeps no multiples of roundings, which it never uses. `LinearError` also adds up lengths in four sums | 12.2 | 8.4 |
 | The two runs under the proof, by those four sums alone | 12.8 | 10.8 |
 

@@ -55,6 +55,9 @@ class SolverLoopTest {
             r = r - a * q | r = r - a * q + u; u = w
             sum(p * q)    | sum(p * w)
             rr / old * p  | 0.5 * p
+            k < 150       | min(sum(w), 1) + k != 17
+            k < 150       | rr < 1e6
+            rr > 1e-26    | rr > 1e-26 + (k == 16)
             while (       | for (j in 1:2) while (
             """)
     void nothingElseMayLeaveTheLoopOrSteerIt(String part, String other) {

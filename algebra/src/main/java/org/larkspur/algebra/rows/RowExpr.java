@@ -188,7 +188,8 @@ public final class RowExpr {
             RowExpr expr = exprs.get(i);
             if (expr.datasets == all || expr.datasets.isEmpty()) {
                 continue;
-            } else if (all.isEmpty() || (expr.datasets.size() > all.size() && expr.datasets.containsAll(all))) {
+            }
+            if (all.isEmpty() || (expr.datasets.size() > all.size() && expr.datasets.containsAll(all))) {
                 all = expr.datasets;
             } else if (!all.containsAll(expr.datasets)) {
                 Set<DatasetName> both = new HashSet<>(all);

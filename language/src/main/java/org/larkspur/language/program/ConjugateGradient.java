@@ -15,7 +15,8 @@ import org.larkspur.language.program.LoopTurn.Variable;
  * </pre>
  *
  * <p>Then r + A x stays the same whatever the steps are, so all runs whose r vanishes have solved one system. The residual may also
- * be a fixed linear function of x and of other such vectors. Only x may be read after the loop.
+ * be a fixed linear function of x and of other such vectors. Only a small rr or a count may end the loop, and only x may be read
+ * after it.
  */
 public final class ConjugateGradient {
     private final LoopTurn turn;
@@ -29,10 +30,18 @@ public final class ConjugateGradient {
     }
 
     private Optional<SolverLoop> find() {
-        return turn.variables().stream()
+        return where(this::endsTheLoop)
                 .flatMap(squares -> where(direction -> isSolvedBy(squares, direction)))
                 .map(direction -> new SolverLoop(turn.lines(), direction.after().line))
                 .findFirst();
+    }
+
+    /** Whether the loop goes on until the variable is small, or a count is reached. */
+    private boolean endsTheLoop(Variable squares) {
+        Predicate<Formula> onlyCounts = test -> where(one -> test.restsOn(one.before()))
+                .allMatch(one -> one.after().isSumOf(one.before()::is, Formula::isFixed));
+        return turn.tests().stream()
+                .allMatch(test -> test.isAllOf(onlyCounts.or(part -> part.boundsFromBelow(squares.before()))));
     }
 
     private boolean isSolvedBy(Variable squares, Variable direction) {

@@ -85,6 +85,31 @@ final class Formula {
                         && term.operands.stream().allMatch(side -> side.isLinearIn(part)));
     }
 
+    /** Whether the test holds of each of the conditions that it joins by "and". */
+    boolean isAllOf(Predicate<Formula> test) {
+        return operator.equals("&") ? operands.stream().allMatch(part -> part.isAllOf(test)) : test.test(this);
+    }
+
+    /** Whether it says that the value, or its root, is above a fixed one. */
+    boolean boundsFromBelow(Formula value) {
+        List<Formula> sides = switch (operator) {
+            case ">", ">=" -> operands;
+            case "<", "<=" -> operands.reversed();
+            default -> List.of();
+        };
+        return !sides.isEmpty()
+                && sides.getLast().isFixed()
+                && (sides.getFirst().is(value) || sides.getFirst().isRootOf(value));
+    }
+
+    private boolean isRootOf(Formula value) {
+        return operator.equals("sqrt") && value.is(operands.getFirst());
+    }
+
+    boolean restsOn(Formula value) {
+        return is(value) || operands.stream().anyMatch(operand -> operand.restsOn(value));
+    }
+
     private boolean joins(Predicate<Formula> one, Predicate<Formula> other) {
         return (one.test(operands.getFirst()) && other.test(operands.getLast()))
                 || (one.test(operands.getLast()) && other.test(operands.getFirst()));

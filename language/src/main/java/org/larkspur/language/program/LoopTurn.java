@@ -17,9 +17,10 @@ import org.larkspur.language.value.Central;
  * The steps of a script's only loop, as formulas. They are the statements after its last test, and a turn runs all or none of them.
  *
  * @param variables those that the steps assign
+ * @param tests what must all hold for the steps to run
  * @param lines those of the steps
  */
-record LoopTurn(List<Variable> variables, Set<Integer> lines) {
+record LoopTurn(List<Variable> variables, List<Formula> tests, Set<Integer> lines) {
     private static final int MOST_INSTRUCTIONS = 200;
     private static final int LARGEST_FORMULA = 1000;
 
@@ -50,10 +51,11 @@ record LoopTurn(List<Variable> variables, Set<Integer> lines) {
     private static Optional<LoopTurn> of(Routine routine, int top, int repeat) {
         Instruction[] code = routine.code();
         int end = code[repeat - 1] instanceof Instruction.Jump(int target) && target == repeat ? repeat - 1 : repeat;
-        int first = end;
-        while (!(code[first - 1] instanceof Instruction.Branch)) {
-            first--;
-        }
+        int first = 1
+                + IntStream.range(top, end)
+                        .filter(at -> code[at] instanceof Instruction.Branch)
+                        .max()
+                        .orElseThrow();
         Map<Integer, Formula> before = new HashMap<>();
         Set<Integer> counters = new HashSet<>();
         for (int at = top; at < end; at++) {
@@ -83,20 +85,23 @@ record LoopTurn(List<Variable> variables, Set<Integer> lines) {
                 Set.copyOf(Arrays.stream(routine.lines(), first, end).boxed().toList());
         boolean sharesALine = IntStream.concat(IntStream.range(0, top), IntStream.range(repeat + 1, code.length - 1))
                 .anyMatch(at -> lines.contains(routine.lines()[at]));
-        return assigned(routine, first, end, before)
+        List<Formula> tests = new ArrayList<>();
+        return assigned(routine, top, first, before, tests)
+                .flatMap(_ -> assigned(routine, first, end, before, new ArrayList<>()))
                 .filter(_ -> !sharesALine)
                 .map(after -> new LoopTurn(
                         after.keySet().stream()
                                 .map(slot -> new Variable(
                                         before.get(slot), after.get(slot), routine.live()[repeat + 1].get(slot)))
                                 .toList(),
+                        tests,
                         lines));
     }
 
+    /** @param stack is left with the condition of each branch */
     private static Optional<Map<Integer, Formula>> assigned(
-            Routine routine, int first, int end, Map<Integer, Formula> before) {
+            Routine routine, int first, int end, Map<Integer, Formula> before, List<Formula> stack) {
         Map<Integer, Formula> after = new HashMap<>();
-        List<Formula> stack = new ArrayList<>();
         for (int at = first; at < end; at++) {
             switch (routine.code()[at]) {
                 case Instruction.Store(int slot) -> after.put(slot, stack.removeLast());
@@ -111,6 +116,7 @@ record LoopTurn(List<Variable> variables, Set<Integer> lines) {
                     operands.clear();
                     stack.add(result);
                 }
+                case Instruction.Branch _ -> {}
                 default -> stack.add(Formula.FIXED);
             }
         }
@@ -120,7 +126,7 @@ record LoopTurn(List<Variable> variables, Set<Integer> lines) {
     private static Formula applied(Instruction.Apply apply, List<Formula> operands, Instruction previous, int line) {
         if (!Arrays.equals(
                 apply.positions(), IntStream.range(0, operands.size()).toArray())) {
-            return Formula.unknown();
+            return new Formula("with named operands", operands, line);
         }
         boolean squares = apply.builtin().name().equals("^")
                 && previous instanceof Instruction.Push(Central power)
