@@ -38,24 +38,25 @@ public final class ConjugateGradient {
 
     /** Whether the loop goes on until the variable is small, or a count is reached. */
     private boolean endsTheLoop(Variable squares) {
-        Predicate<Formula> onlyCounts = test -> where(one -> test.restsOn(one.before()))
-                .allMatch(one -> one.after().isSumOf(one.before()::is, Formula::isFixed));
+        Predicate<TurnValue> onlyCounts = test -> where(one -> test.restsOn(one.before()))
+                .allMatch(one -> one.after().isSumOf(one.before()::is, TurnValue::isFixed));
         return turn.tests().stream()
                 .allMatch(test -> test.isAllOf(onlyCounts.or(part -> part.boundsFromBelow(squares.before()))));
     }
 
     private boolean isSolvedBy(Variable squares, Variable direction) {
-        Predicate<Formula> isCurvature = below -> below.isLinearIn(term -> term.isDotOf(direction.before()::is));
+        Predicate<TurnValue> isCurvature = below -> below.isLinearIn(term -> term.isDotOf(direction.before()::is));
         return where(step -> step.after().isQuotientOf(squares.before()::is, isCurvature))
                 .anyMatch(step -> isSolvedBy(squares, direction, step.after()));
     }
 
-    private boolean isSolvedBy(Variable squares, Variable direction, Formula step) {
-        Predicate<Formula> isDirection = direction.before()::is;
-        List<Formula> inStep = where(one -> one.after().moves(one.before(), step, move -> move.isLinearIn(isDirection)))
+    private boolean isSolvedBy(Variable squares, Variable direction, TurnValue step) {
+        Predicate<TurnValue> isDirection = direction.before()::is;
+        List<TurnValue> inStep = where(
+                        one -> one.after().moves(one.before(), step, move -> move.isLinearIn(isDirection)))
                 .map(Variable::after)
                 .toList();
-        Predicate<Formula> isTurn = part ->
+        Predicate<TurnValue> isTurn = part ->
                 part.isMultipleOf(isDirection, ratio -> ratio.isQuotientOf(squares.after()::is, squares.before()::is));
         return where(Variable::leaves).allMatch(one -> one.after().moves(one.before(), step, isDirection))
                 && turn.variables().stream()

@@ -20,12 +20,12 @@ import org.larkspur.language.value.Central;
  * @param tests what must all hold for the steps to run
  * @param lines those of the steps
  */
-record LoopTurn(List<Variable> variables, List<Formula> tests, Set<Integer> lines) {
+record LoopTurn(List<Variable> variables, List<TurnValue> tests, Set<Integer> lines) {
     private static final int MOST_INSTRUCTIONS = 200;
     private static final int LARGEST_FORMULA = 1000;
 
     /** @param leaves whether the script may read it after the loop */
-    record Variable(Formula before, Formula after, boolean leaves) {}
+    record Variable(TurnValue before, TurnValue after, boolean leaves) {}
 
     /** Empty unless the loop is entered at most once, writes no output, and hands on nothing but those variables. */
     static Optional<LoopTurn> of(Program program) {
@@ -56,12 +56,12 @@ record LoopTurn(List<Variable> variables, List<Formula> tests, Set<Integer> line
                         .filter(at -> code[at] instanceof Instruction.Branch)
                         .max()
                         .orElseThrow();
-        Map<Integer, Formula> before = new HashMap<>();
+        Map<Integer, TurnValue> before = new HashMap<>();
         Set<Integer> counters = new HashSet<>();
         for (int at = top; at < end; at++) {
             boolean plain = switch (code[at]) {
                 case Instruction.Store(int slot) -> {
-                    before.put(slot, Formula.unknown());
+                    before.put(slot, TurnValue.unknown());
                     yield at < first
                             ? counters.add(slot) && !routine.live()[repeat + 1].get(slot)
                             : !counters.contains(slot);
@@ -85,7 +85,7 @@ record LoopTurn(List<Variable> variables, List<Formula> tests, Set<Integer> line
                 Set.copyOf(Arrays.stream(routine.lines(), first, end).boxed().toList());
         boolean sharesALine = IntStream.concat(IntStream.range(0, top), IntStream.range(repeat + 1, code.length - 1))
                 .anyMatch(at -> lines.contains(routine.lines()[at]));
-        List<Formula> tests = new ArrayList<>();
+        List<TurnValue> tests = new ArrayList<>();
         return assigned(routine, top, first, before, tests)
                 .flatMap(_ -> assigned(routine, first, end, before, new ArrayList<>()))
                 .filter(_ -> !sharesALine)
@@ -99,17 +99,18 @@ record LoopTurn(List<Variable> variables, List<Formula> tests, Set<Integer> line
     }
 
     /** @param stack is left with the condition of each branch */
-    private static Optional<Map<Integer, Formula>> assigned(
-            Routine routine, int first, int end, Map<Integer, Formula> before, List<Formula> stack) {
-        Map<Integer, Formula> after = new HashMap<>();
+    private static Optional<Map<Integer, TurnValue>> assigned(
+            Routine routine, int first, int end, Map<Integer, TurnValue> before, List<TurnValue> stack) {
+        Map<Integer, TurnValue> after = new HashMap<>();
         for (int at = first; at < end; at++) {
             switch (routine.code()[at]) {
                 case Instruction.Store(int slot) -> after.put(slot, stack.removeLast());
                 case Instruction.Load(int slot) ->
-                    stack.add(after.getOrDefault(slot, before.getOrDefault(slot, Formula.FIXED)));
+                    stack.add(after.getOrDefault(slot, before.getOrDefault(slot, TurnValue.FIXED)));
                 case Instruction.Apply apply -> {
-                    List<Formula> operands = stack.subList(stack.size() - apply.positions().length, stack.size());
-                    Formula result = applied(apply, List.copyOf(operands), routine.code()[at - 1], routine.lines()[at]);
+                    List<TurnValue> operands = stack.subList(stack.size() - apply.positions().length, stack.size());
+                    TurnValue result =
+                            applied(apply, List.copyOf(operands), routine.code()[at - 1], routine.lines()[at]);
                     if (result.size > LARGEST_FORMULA) {
                         return Optional.empty();
                     }
@@ -117,22 +118,23 @@ record LoopTurn(List<Variable> variables, List<Formula> tests, Set<Integer> line
                     stack.add(result);
                 }
                 case Instruction.Branch _ -> {}
-                default -> stack.add(Formula.FIXED);
+                default -> stack.add(TurnValue.FIXED);
             }
         }
         return Optional.of(after);
     }
 
-    private static Formula applied(Instruction.Apply apply, List<Formula> operands, Instruction previous, int line) {
+    private static TurnValue applied(
+            Instruction.Apply apply, List<TurnValue> operands, Instruction previous, int line) {
         if (!Arrays.equals(
                 apply.positions(), IntStream.range(0, operands.size()).toArray())) {
-            return new Formula("with named operands", operands, line);
+            return new TurnValue("with named operands", operands, line);
         }
         boolean squares = apply.builtin().name().equals("^")
                 && previous instanceof Instruction.Push(Central power)
                 && power.number() == 2;
         return squares
-                ? new Formula("*", List.of(operands.getFirst(), operands.getFirst()), line)
-                : new Formula(apply.builtin().name(), operands, line);
+                ? new TurnValue("*", List.of(operands.getFirst(), operands.getFirst()), line)
+                : new TurnValue(apply.builtin().name(), operands, line);
     }
 }
