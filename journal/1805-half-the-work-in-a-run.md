@@ -11,6 +11,8 @@ Each row is one run, and they were not taken in turn. The lenders' CPU seconds v
 | This entry's changes, with the flags of [1807](1807-the-collector-and-the-descents.md)'s third row | 227 | 31 | 22 | 13 |
 | With [1806](1806-conjugate-gradient-by-its-text.md) and 1807's descents too, and no flag but compact headers | 169 | 29 | 20 | 9 |
 
+The 120 CG and PCA jobs alone were run twice in turn, before and after all three entries. The leader took 173 and 182 CPU seconds, and then 82 and 94. The longest wait was 70 and 71 s, and then 36 and 40.
+
 Eight CGs on one thread, with recorded replies, took 7.3 to 9.2 s before and 3.5 to 4.8 s after this entry's changes alone. Their results had the same bits.
 
 Seconds in the first two rows' profiles:
