@@ -36,7 +36,7 @@ public final class CellEvidence {
         variety.add(terms, 0, 1, count);
         double bar = leading.least();
         tile.measure(terms, count, bar);
-        sum.add(tile.sum());
+        sum.addAll(terms, count);
         contributing += count - tile.zeros();
         solid += count - tile.faint();
         if (Double.isFinite(tile.mass())) {

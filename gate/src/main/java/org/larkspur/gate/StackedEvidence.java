@@ -1,6 +1,7 @@
 package org.larkspur.gate;
 
 import java.util.Arrays;
+import org.larkspur.kernels.scan.CompensatedColumnSums;
 import org.larkspur.kernels.scan.MagnitudeSums;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
@@ -66,6 +67,10 @@ public final class StackedEvidence {
         private final double[] batch = new double[pairs.length];
         private final CellEvidence ownWeights = new CellEvidence(rules.threshold());
         private final long length = batchLength;
+
+        /** Null unless the rows are added with compensation. */
+        private double[] lost;
+
         private boolean seeking = true;
         private long ownRows;
         private int batchRows;
@@ -92,9 +97,21 @@ public final class StackedEvidence {
             batchRows += count;
         }
 
+        /** Adds a tile whose weights are all 1 to the {@link #batch}, and loses nothing to rounding. */
+        public void addCompensated(RowPanel panel, PanelRows tileRows, int firstCol, int endCol) {
+            lost = lost == null ? new double[batch.length] : lost;
+            CompensatedColumnSums.add(
+                    panel, tileRows, firstCol, endCol, columns.split().coarse(), batch, lost);
+        }
+
         /** Call it once, after the last tile. Partial sums finish one after another. */
         public void finish() {
             closeBatch();
+            if (lost != null) {
+                synchronized (StackedEvidence.this) {
+                    sums.restore(lost);
+                }
+            }
             weights.merge(ownWeights);
             rows += ownRows;
         }

@@ -1,7 +1,13 @@
 package org.larkspur.kernels.dense;
 
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
 /** A running sum that carries its own rounding error along, so that the error does not grow with the terms. */
 public final class CompensatedSum {
+    private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
+
     private double sum;
     private double carry;
 
@@ -15,6 +21,34 @@ public final class CompensatedSum {
         double after = sum + term;
         carry += lost(sum, term, after);
         sum = after;
+    }
+
+    /** Adds the first {@code count} terms. */
+    public void addAll(double[] terms, int count) {
+        int whole = SPECIES.loopBound(count);
+        if (whole > 0) {
+            for (double part : sumsOfLanes(terms, whole)) {
+                add(part);
+            }
+        }
+        for (int i = whole; i < count; i++) {
+            add(terms[i]);
+        }
+    }
+
+    /** What they lack goes into the carry. */
+    private double[] sumsOfLanes(double[] terms, int count) {
+        DoubleVector sums = DoubleVector.zero(SPECIES);
+        DoubleVector lost = sums;
+        for (int i = 0; i < count; i += SPECIES.length()) {
+            DoubleVector term = DoubleVector.fromArray(SPECIES, terms, i);
+            DoubleVector after = sums.add(term);
+            DoubleVector taken = after.sub(sums);
+            lost = lost.add(sums.sub(after.sub(taken)).add(term.sub(taken)));
+            sums = after;
+        }
+        carry += lost.reduceLanes(VectorOperators.ADD);
+        return sums.toArray();
     }
 
     public void merge(CompensatedSum other) {

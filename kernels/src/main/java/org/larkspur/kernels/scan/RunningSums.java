@@ -89,6 +89,11 @@ public final class RunningSums {
         Arrays.fill(batch, 0);
     }
 
+    /** Adds what the batches' own additions have lost. */
+    public void restore(double[] lost) {
+        Arrays.setAll(carries, col -> carries[col] + lost[col]);
+    }
+
     /** Adds the closed batches of other rows. */
     public void merge(RunningSums other) {
         for (int col = 0; col < sums.length; col++) {

@@ -3,7 +3,6 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.CellEvidence;
@@ -55,11 +54,7 @@ final class ExactSum implements Summation {
 
     /** A plain sum's terms are its operand. */
     private int judgedColumns() {
-        return layout.released() && !plain() ? wide.cols() + narrow.cols() : 0;
-    }
-
-    private boolean plain() {
-        return narrow instanceof Operand.Computed(RowExpr expr, Optional<Operand> _) && expr.equals(RowExpr.ONE);
+        return layout.released() && !narrow.isOne() ? wide.cols() + narrow.cols() : 0;
     }
 
     @Override
@@ -131,7 +126,7 @@ final class ExactSum implements Summation {
         private final Operand.Columns wideColumns;
         private final Operand.Columns narrowColumns;
         private final Evidence evidence = newEvidence();
-        private final boolean plain = plain();
+        private final boolean plain = narrow.isOne();
         private final double[] terms = new double[plain ? 0 : Tile.ROWS];
 
         Accumulator(Operand.Columns wideColumns, Operand.Columns narrowColumns) {

@@ -15,6 +15,11 @@ import org.larkspur.site.store.Table;
 sealed interface Operand {
     int cols();
 
+    /** Whether it is the constant 1, so that a product with it is a plain sum. */
+    default boolean isOne() {
+        return this instanceof Computed(RowExpr expr, Optional<Operand> _) && expr.equals(RowExpr.ONE);
+    }
+
     /** What the pass's program must compute for it. */
     List<RowExpr> roots();
 

@@ -110,7 +110,7 @@ final class StackedSum implements Summation {
         long ranges = gathersSide ? SideEvidence.BYTES_OF_A_RANGE * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
-                + (copied + (stride + vectors) * narrow.cols()) * Double.BYTES
+                + (copied + (narrow.isOne() ? stride : 0) + (stride + vectors) * narrow.cols()) * Double.BYTES
                 + CellEvidence.mostBytes(rules) * narrow.cols();
     }
 
@@ -243,7 +243,12 @@ final class StackedSum implements Summation {
                     }
                     partial.expect(own, tile.count());
                 });
-                schedule.accumulate(view, own, batches[k]);
+                if (narrow.isOne()) {
+                    schedule.add(tile ->
+                            partial.addCompensated(tile.panel(view), tile.panelRows(), view.firstCol(), view.endCol()));
+                } else {
+                    schedule.accumulate(view, own, batches[k]);
+                }
             }
         }
 
@@ -257,7 +262,11 @@ final class StackedSum implements Summation {
                 }
                 partials[k].expect(weights[k], rows.count());
             }
-            ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
+            if (narrow.isOne()) {
+                partials[0].addCompensated(panel, rows, 0, panel.cols());
+            } else {
+                ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
+            }
         }
 
         /** Makes a vector of each narrow column. */

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Cells;
@@ -184,6 +186,20 @@ class FoldedRoundingTest {
                 double exact = Math.fma(-rows, share, rows / 10.0 * (col + 1));
                 assertThat(Math.abs(sums.values().get(0, col) - exact)).isLessThan(1e-13);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void norDoThoseOfFlagsThatWereCentredInTheFile(int cols, @TempDir Path spill) {
+        int rows = 100_000;
+        List<Integer> order = new ArrayList<>(IntStream.range(0, rows).boxed().toList());
+        Collections.shuffle(order, random);
+        Matrix flags = table(rows, cols, (row, _) -> order.get(row) % 10 < 7 ? 1 - 0.7 : -0.7);
+        double exact = Math.fma(-rows, 0.7, 70_000);
+        try (Lender other = new Lender(Map.of(LOANS, flags), spill)) {
+            Cells sums = (Cells) other.answer(new Fragment.Sums(EVERYONE, other.read(LOANS)));
+            assertThat(Math.abs(sums.values().get(0, cols - 1) - exact)).isLessThan(1e-20);
         }
     }
 
