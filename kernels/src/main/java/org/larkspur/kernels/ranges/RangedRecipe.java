@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,7 @@ public final class RangedRecipe {
     private static final int TIMES_FOR_SAMPLES = 4;
 
     /** A narrower step costs little more row by row. */
-    private static final int FEWEST_COLUMNS_BOUNDED = 8;
+    static final int FEWEST_COLUMNS_BOUNDED = 8;
 
     private final RangeCheck check;
     private final List<RowExpr> nodes;
@@ -52,6 +53,7 @@ public final class RangedRecipe {
     private final double[][] radii;
 
     private boolean coarse;
+    private final Set<RowExpr> doubts = new LinkedHashSet<>();
     private final List<Integer> leaves = new ArrayList<>();
     private final Map<Lineage, Cost> costs = new HashMap<>();
 
@@ -71,14 +73,16 @@ public final class RangedRecipe {
 
     /**
      * A recipe with wider ranges that is far quicker, since only the narrow steps are taken row by row. Rows on which it
-     * {@link #hasNoKink} add nothing to the check. Empty if it would be no quicker, or the check is not one of kinks in a sum.
+     * {@link #hasNoKink}, and in which its {@link #doubts} are zero, add nothing to the check.
+     * Empty if it would be no quicker, or the check is not one of kinks in a sum.
      */
-    public static Optional<RangedRecipe> coarse(RangeCheck check, Function<RowOp.Source, double[]> columnSizes) {
+    public static Optional<RangedRecipe> coarse(
+            RangeCheck check, long rows, Function<RowOp.Source, List<ColumnBounds.Column>> columns) {
         boolean applies = check.scope() == RangeCheck.Scope.KINK
                 && !(check.fragment() instanceof Fragment.Extremes)
                 && check.steps().stream().allMatch(step -> step.extremes().rows() == 0);
         return applies
-                ? Optional.of(new RangedRecipe(check, Optional.of(new ColumnBounds(check, columnSizes))))
+                ? Optional.of(new RangedRecipe(check, Optional.of(new ColumnBounds(check, rows, columns))))
                         .filter(recipe -> recipe.coarse)
                 : Optional.empty();
     }
@@ -103,7 +107,7 @@ public final class RangedRecipe {
         }
         for (int root = 0; root < check.roots().size(); root++) {
             boolean operand = root < check.fragment().operands().size();
-            boolean bounded = operand && radiiIfWide(bounds, roots.get(root), nodes.get(roots.get(root))) != null;
+            boolean bounded = operand && bounds.isPresent() && passesOver(bounds.get(), roots.get(root));
             used[roots.get(root)] |= (operand && !bounded) || (!operand && isRounded(root));
         }
         boolean broadcastsRanges = check.steps().stream().anyMatch(RangeCheck.Step::isRanged);
@@ -143,8 +147,26 @@ public final class RangedRecipe {
     private double[] radiiIfWide(Optional<ColumnBounds> bounds, int at, RowExpr wide) {
         Optional<double[]> found =
                 bounds.filter(_ -> wide.cols() >= FEWEST_COLUMNS_BOUNDED).flatMap(known -> known.radiiOf(at));
-        coarse |= found.isPresent();
+        found.ifPresent(_ -> restOn(bounds.orElseThrow(), at));
         return found.orElse(null);
+    }
+
+    private boolean passesOver(ColumnBounds bounds, int operand) {
+        boolean harmless = bounds.isHarmless(operand);
+        if (harmless) {
+            restOn(bounds, operand);
+        }
+        return harmless;
+    }
+
+    private void restOn(ColumnBounds bounds, int at) {
+        coarse |= rounded[at] || nodes.get(at).cols() >= FEWEST_COLUMNS_BOUNDED;
+        doubts.addAll(bounds.doubtsOf(at));
+    }
+
+    /** See {@link ColumnBounds#doubtsOf}. */
+    public Set<RowExpr> doubts() {
+        return doubts;
     }
 
     private Lineage keyOf(int at, boolean broadcastsRanges) {

@@ -3,11 +3,14 @@ package org.larkspur.kernels.ranges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.BinaryOp;
@@ -41,7 +44,7 @@ class ColumnBoundsTest {
         RowExpr design = X;
         for (int steps = random.nextInt(5); steps > 0; steps--) {
             RowExpr constant = RowExpr.constant(drawn(1, random.nextBoolean() ? COLS : 1));
-            design = switch (random.nextInt(7)) {
+            design = switch (random.nextInt(10)) {
                 case 0 -> design.zip(BinaryOp.SUBTRACT, constant);
                 case 1 -> design.zip(BinaryOp.DIVIDE, constant);
                 case 2 -> constant.zip(BinaryOp.MULTIPLY, design);
@@ -50,6 +53,9 @@ class ColumnBoundsTest {
                             BinaryOp.MULTIPLY, X.select(3).map(UnaryOp.IS_NAN).map(UnaryOp.NOT));
                 case 4 -> design.zip(BinaryOp.ADD, X).map(UnaryOp.NEGATE);
                 case 5 -> design.zip(BinaryOp.MULTIPLY, X);
+                case 6 -> design.zip(BinaryOp.MAX, constant);
+                case 7 -> constant.zip(BinaryOp.MIN, design);
+                case 8 -> X.map(UnaryOp.IS_NAN).choose(constant, design);
                 default -> design.times(drawn(COLS, COLS));
             };
         }
@@ -75,14 +81,18 @@ class ColumnBoundsTest {
     }
 
     private Optional<RangedRecipe> coarse(RangeCheck check) {
-        return RangedRecipe.coarse(
-                check,
-                _ -> IntStream.range(0, COLS)
-                        .mapToDouble(col -> IntStream.range(0, ROWS)
-                                .mapToDouble(row -> Math.abs(cells.get(row, col)))
-                                .max()
-                                .orElseThrow())
-                        .toArray());
+        return RangedRecipe.coarse(check, ROWS, _ -> columns());
+    }
+
+    private List<ColumnBounds.Column> columns() {
+        return IntStream.range(0, COLS)
+                .mapToDouble(col -> IntStream.range(0, ROWS)
+                        .mapToDouble(row -> Math.abs(cells.get(row, col)))
+                        .filter(Double::isFinite)
+                        .max()
+                        .orElseThrow())
+                .mapToObj(largest -> new ColumnBounds.Column(largest, false))
+                .toList();
     }
 
     private RangedMatrix[] roots(RangedRecipe recipe) {
@@ -91,22 +101,69 @@ class ColumnBoundsTest {
 
     @Test
     void aScoresCoarseRangeHoldsItsFineOne() {
+        int sure = 0;
         for (int trial = 0; trial < 1000; trial++) {
             cells = drawn(ROWS, COLS);
+            cells.values()[random.nextInt(ROWS * COLS)] = Double.NaN;
+            cells.values()[random.nextInt(ROWS * COLS)] = Double.NEGATIVE_INFINITY;
             RowExpr score = design().times(drawn(COLS, 1));
             RangeCheck check = checkOf(score, Math.scalb(1.0, random.nextInt(-56, -6)));
 
-            RangedMatrix wide = roots(coarse(check).orElseThrow())[0];
+            ColumnBounds bounds = new ColumnBounds(check, ROWS, _ -> columns());
+            int root = check.roots().getFirst();
+            RangedMatrix wide =
+                    RangedMatrix.within(valuesOf(score), bounds.radiiOf(root).orElseThrow());
             RangedMatrix narrow = roots(new RangedRecipe(check))[0];
 
-            assertThat(narrow.kink().arePoints()).isTrue();
+            Set<Integer> doubted = rowsInDoubt(bounds.doubtsOf(root));
             for (int row = 0; row < ROWS; row++) {
-                assertThat(wide.full().low()[row])
-                        .isLessThanOrEqualTo(narrow.full().low()[row]);
-                assertThat(wide.full().high()[row])
-                        .isGreaterThanOrEqualTo(narrow.full().high()[row]);
+                if (!doubted.contains(row)) {
+                    sure++;
+                    assertThat(narrow.kink().get(row).isOpen()).isFalse();
+                    assertThat(wide.full().get(row).with(narrow.full().get(row)))
+                            .isEqualTo(wide.full().get(row));
+                }
             }
         }
+        assertThat(sure).isGreaterThan(800 * ROWS);
+    }
+
+    private Matrix valuesOf(RowExpr expr) {
+        return PlainEvaluator.rows(expr, Map.of(LOANS, cells));
+    }
+
+    private Set<Integer> rowsInDoubt(Collection<RowExpr> doubts) {
+        return doubts.stream()
+                .map(doubt -> valuesOf(doubt.fold(RowFold.SUM)))
+                .flatMap(counts -> IntStream.range(0, ROWS)
+                        .filter(row -> counts.get(row, 0) != 0)
+                        .boxed())
+                .collect(Collectors.toSet());
+    }
+
+    @Test
+    void onlyRowsWithAnInfinityOrACellAtAClampsBoundAreDoubted() {
+        cells = drawn(ROWS, COLS);
+        cells.values()[COLS] = Double.NaN;
+        cells.values()[2 * COLS] = Double.POSITIVE_INFINITY;
+        cells.values()[3 * COLS] = Math.nextUp(0.1);
+        RangedRecipe recipe = coarse(checkOf(X.zip(BinaryOp.MAX, RowExpr.constant(0.1)), 1e-15))
+                .orElseThrow();
+
+        assertThat(rowsInDoubt(recipe.doubts())).containsOnly(2, 3);
+        assertThat(recipe.leaves()).isEmpty();
+    }
+
+    @Test
+    void squaresOfMereRoundingArePassedOverOnlyIfTheAllowanceDwarfsThem() {
+        cells = drawn(ROWS, COLS);
+        RowExpr centred = X.zip(BinaryOp.SUBTRACT, RowExpr.constant(drawn(1, COLS)));
+        RangeCheck strict = checkOf(centred.zip(BinaryOp.MULTIPLY, centred), 1e-15);
+
+        assertThat(coarse(strict)).isEmpty();
+        assertThat(coarse(new RangeCheck(
+                        strict.fragment(), strict.scope(), strict.steps(), strict.roots(), Matrix.scalar(1e-12))))
+                .isPresent();
     }
 
     @Test
@@ -146,13 +203,9 @@ class ColumnBoundsTest {
 
         assertThat(coarse(checkOf(scored.apply(centred.zip(BinaryOp.MULTIPLY, centred)), 1e-15)))
                 .isEmpty();
-        assertThat(coarse(checkOf(scored.apply(X.zip(BinaryOp.MAX, RowExpr.constant(0.1))), 1e-15)))
-                .isEmpty();
         assertThat(coarse(checkOf(scored.apply(X.zip(BinaryOp.DIVIDE, RowExpr.constant(0.1))), 1)))
                 .isEmpty();
         assertThat(coarse(checkOf(scored.apply(X.zip(BinaryOp.DIVIDE, RowExpr.constant(0))), 0)))
                 .isEmpty();
-        cells.values()[5] = Double.POSITIVE_INFINITY;
-        assertThat(coarse(checkOf(scored.apply(centred), 1e-15))).isEmpty();
     }
 }

@@ -54,6 +54,7 @@ public final class Evaluator implements AutoCloseable {
     private final SharedAggregates aggregates;
     private final MomentService moments;
     private final SlowPaths slowPaths;
+    private final DoubtfulBlocks doubtful;
     private final Map<AttemptId, KeptValues> attempts = new ConcurrentHashMap<>();
     private final Map<AttemptId, Integer> openSteps = new ConcurrentHashMap<>();
     private volatile boolean closed;
@@ -74,6 +75,7 @@ public final class Evaluator implements AutoCloseable {
         passes = workers.apply(scan);
         PlainAggregates plain = new PlainAggregates(passes);
         slowPaths = plain.slowPaths();
+        doubtful = new DoubtfulBlocks(passes);
         aggregates = new SharedAggregates(plain);
         moments = new MomentService(passes, plain, memory.work());
     }
@@ -201,7 +203,7 @@ public final class Evaluator implements AutoCloseable {
                                     .map(RangeCheck::fragment)
                                     .distinct()
                                     .toList(),
-                            () -> RangeConsumer.run(passes, slowPaths, request, group, values)
+                            () -> RangeConsumer.run(passes, doubtful, slowPaths, request, group, values)
                                     .thenAccept(failed -> decline(
                                             indices.apply(failed),
                                             Declined.because(Refusal.ROUNDING_DECIDES),

@@ -1,6 +1,7 @@
 package org.larkspur.site.executor;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,8 +11,10 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.ranges.CellWidths;
+import org.larkspur.kernels.ranges.ColumnBounds;
 import org.larkspur.kernels.ranges.RangedMatrix;
 import org.larkspur.kernels.ranges.RangedRecipe;
 import org.larkspur.site.scan.BufferNeeds;
@@ -21,9 +24,10 @@ import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.scan.SlowPaths;
 import org.larkspur.site.scan.Tile;
+import org.larkspur.site.store.Table;
 
 /**
- * Takes a {@link CheckGroup} through one pass. It always sees every row, so that its time does not tell where a kink is. A
+ * Takes a {@link CheckGroup} through one pass. It never leaves early, so that its time does not tell where a kink is. A
  * width may rest on one row, so all that comes of it is whether to refuse.
  */
 final class RangeConsumer implements Shardable<CellWidths[]> {
@@ -33,33 +37,40 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
     /** Where it finds no kink, the fine recipes are not needed. Null if it would be no quicker. */
     private final RecipeGroup coarse;
 
+    /** The blocks for which the coarse recipes do not hold. */
+    private final BitSet doubtful;
+
     private final List<RangedRecipe> coarseRecipes = new ArrayList<>();
     private CellWidths[] totals;
 
-    private record Plan(List<RangeCheck> checks) implements ShardPlan<CellWidths[]> {
+    private record Plan(List<RangeCheck> checks, BitSet doubtful) implements ShardPlan<CellWidths[]> {
         @Override
         public RangeConsumer consumer(Request request) {
-            return new RangeConsumer(request, checks);
+            return new RangeConsumer(request, checks, doubtful);
         }
     }
 
-    private RangeConsumer(Request request, List<RangeCheck> checks) {
+    private RangeConsumer(Request request, List<RangeCheck> checks, BitSet doubtful) {
         this.checks = checks;
+        this.doubtful = doubtful;
         List<RangedRecipe> recipes = checks.stream().map(RangedRecipe::new).toList();
         for (int i = 0; i < checks.size(); i++) {
             group.add(checks.get(i), recipes.get(i));
-            RangedRecipe.coarse(checks.get(i), source -> sizesOf(request, source))
+            RangedRecipe.coarse(
+                            checks.get(i),
+                            request.rows(recipes.get(i).cohort().base()),
+                            source -> columnsOf(request, source))
                     .ifPresent(coarseRecipes::add);
         }
         fine = new RecipeGroup(request, recipes);
         coarse = coarseRecipes.size() == checks.size() ? new RecipeGroup(request, coarseRecipes) : null;
     }
 
-    private static double[] sizesOf(Request request, RowOp.Source source) {
+    private static List<ColumnBounds.Column> columnsOf(Request request, RowOp.Source source) {
         return IntStream.range(0, source.cols())
                 .mapToObj(col -> request.statistics(source.dataset(), col))
-                .mapToDouble(column -> column.nonFinite() > 0 ? Double.POSITIVE_INFINITY : column.size())
-                .toArray();
+                .map(column -> new ColumnBounds.Column(column.size(), column.nonFinite() == 0))
+                .toList();
     }
 
     /**
@@ -68,18 +79,48 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
      * @param cleared gives the value that would leave for a check's fragment
      */
     static CompletableFuture<List<RangeCheck>> run(
-            Scan scan, SlowPaths slowPaths, Request request, CheckGroup group, Function<RangeCheck, Matrix> cleared) {
+            Scan scan,
+            DoubtfulBlocks doubtful,
+            SlowPaths slowPaths,
+            Request request,
+            CheckGroup group,
+            Function<RangeCheck, Matrix> cleared) {
         Request own = request.keepingNothing();
         List<RangeCheck> checks = group.checks();
-        RangeConsumer consumer = new RangeConsumer(own, checks);
+        RangeConsumer consumer = new RangeConsumer(own, checks, new BitSet());
         Cohort cohort = consumer.fine.cohort();
-        slowPaths.countRangedRows(consumer.coarse == null ? request.rows(cohort.base()) : 0);
-        return scan.submit(own, cohort, consumer)
+        long rows = request.rows(cohort.base());
+        return doubtful.of(own, cohort.base(), consumer.doubts())
+                .thenCompose(blocks -> {
+                    consumer.doubtful.or(blocks);
+                    slowPaths.countRangedRows(
+                            consumer.coarse == null
+                                    ? rows
+                                    : Math.min(rows, (long) Table.BLOCK_ROWS * blocks.cardinality()));
+                    return consumer.needsRows()
+                            ? scan.submit(own, cohort, consumer)
+                            : CompletableFuture.completedFuture(null);
+                })
                 .thenApply(_ -> IntStream.range(0, checks.size())
                         .filter(i -> consumer.totals != null
                                 && fails(checks.get(i), consumer.totals[i], cleared.apply(checks.get(i))))
                         .mapToObj(checks::get)
                         .toList());
+    }
+
+    private List<RowExpr> doubts() {
+        return coarse == null
+                ? List.of()
+                : coarseRecipes.stream()
+                        .flatMap(recipe -> recipe.doubts().stream())
+                        .distinct()
+                        .toList();
+    }
+
+    private boolean needsRows() {
+        return coarse == null
+                || !doubtful.isEmpty()
+                || coarseRecipes.stream().anyMatch(recipe -> !recipe.costs().isEmpty());
     }
 
     private static boolean fails(RangeCheck check, CellWidths widths, Matrix cleared) {
@@ -116,13 +157,14 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
         return new Visitor() {
             @Override
             public void visit(Tile tile) {
-                if (coarse != null) {
+                boolean bounded = coarse != null && !doubtful.get(tile.block());
+                if (bounded) {
                     coarseFrame.run(tile);
                 }
                 boolean ran = false;
                 for (int first = 0; first < tile.count(); first += CheckGroup.ROWS_AT_ONCE) {
                     int rows = Math.min(CheckGroup.ROWS_AT_ONCE, tile.count() - first);
-                    if (coarse == null || mayHaveAKink(coarse.roots(coarseFrame, first, rows))) {
+                    if (!bounded || mayHaveAKink(coarse.roots(coarseFrame, first, rows))) {
                         if (!ran) {
                             fineFrame.run(tile);
                             ran = true;
@@ -156,7 +198,7 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
 
     @Override
     public ShardPlan<CellWidths[]> shardPlan() {
-        return new Plan(checks);
+        return new Plan(checks, doubtful);
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -24,6 +25,7 @@ import org.larkspur.algebra.fragment.RangeCheck.Scope;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.Table;
 
 /** A check of ranges can turn a cleared aggregate into a bare refusal, and do nothing else. */
 class RangeConsumerTest {
@@ -113,6 +115,34 @@ class RangeConsumerTest {
             assertThat(above.apply(2000)).isEqualTo(Refusal.ROUNDING_DECIDES);
             assertThat(above.apply(2000.000001)).isEqualTo(new Cells(Matrix.scalar(1000)));
             assertThat(above.apply(2000.5)).isEqualTo(new Cells(Matrix.scalar(1000)));
+        }
+    }
+
+    @Test
+    void aClampOfColumnsWithGapsIsCheckedRowByRowOnlyInBlocksThatComeNearItsBound(@TempDir Path spill) {
+        Matrix cells = table(ROWS, 8, (row, col) -> row % 9 == col ? Double.NaN : row);
+        try (Lender other = new Lender(Map.of(LOANS, cells), spill)) {
+            RowExpr stored = other.read(LOANS);
+            RowExpr filled = stored.map(UnaryOp.IS_NAN).choose(RowExpr.constant(5), stored);
+            Step leaf = new Step(List.of(), Step.EXACT);
+            DoubleFunction<Object> clamped = bound -> other.ask(new RangeCheck(
+                            new Fragment.Sums(EVERYONE, zip(filled, BinaryOp.MIN, bound)),
+                            Scope.KINK,
+                            List.of(
+                                    leaf,
+                                    new Step(List.of(0), Step.EXACT),
+                                    leaf,
+                                    new Step(List.of(1, 2, 0), Step.EXACT),
+                                    new Step(List.of(), Matrix.column(bound - 1e-9, bound + 1e-9)),
+                                    new Step(List.of(3, 4), Step.EXACT)),
+                            List.of(5),
+                            Matrix.scalar(0)))
+                    .answer();
+
+            assertThat(clamped.apply(2000.5)).isInstanceOf(Cells.class);
+            assertThat(other.evaluator().slowPaths().rangedRows()).isZero();
+            assertThat(clamped.apply(2000)).isEqualTo(Refusal.ROUNDING_DECIDES);
+            assertThat(other.evaluator().slowPaths().rangedRows()).isEqualTo(Table.BLOCK_ROWS);
         }
     }
 
