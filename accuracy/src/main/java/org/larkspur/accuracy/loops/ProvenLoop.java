@@ -29,13 +29,15 @@ import org.larkspur.planner.Planner;
  * and every row, and is returned only if a proof bounds its error. A guess at the path decides nothing but where they compute.
  */
 public final class ProvenLoop {
-    /** Each of the guess, the skeleton and the sites' shortcut may use this share of the room that rounding leaves. */
+    /** The skeleton and the sites' shortcut may each use this share of the room that rounding leaves. */
     private static final double SHARE_OF_ROOM = 1.0 / 16;
+
+    /** A digit of the guess costs the sites more than one of those. */
+    private static final double SHARE_FOR_THE_GUESS = 1.0 / 4;
 
     /** A wider tolerance does not loosen them further. */
     private static final double WIDEST_TOLERANCE = 1e-9;
 
-    private static final double TIGHTEST_SKELETON = 0x1p-49;
     private static final int WIDENING_BY_CELLS = 64;
     private static final int COPIES_OF_A_PATH = 16;
 
@@ -124,11 +126,12 @@ public final class ProvenLoop {
                 },
                 survey.moments(),
                 start.values(),
-                SHARE_OF_ROOM * roomWithin(tolerance));
+                SHARE_FOR_THE_GUESS * roomWithin(tolerance));
         guesser.learn(start.transpose(), sites.gradients(start.transpose()));
         GuessedReplies rough = guessing(guesser::gradient);
         double forecast = under(rough).widest();
         Unproved.unless(forecast <= tolerance, "rounding alone would leave its proof too wide");
+        guesser.aimAt(SHARE_FOR_THE_GUESS * roomWithin(Math.max(tolerance - forecast, tolerance / 4)));
         Unproved.unless(settles(guesser), "a guess at its path does not settle");
         return ahead(guesser, roomWithin(tolerance - forecast));
     }
@@ -167,13 +170,14 @@ public final class ProvenLoop {
     private SitePath evaluate(AskedPoints asked, double room) {
         Recognition loop = traced.recognition();
         List<Integer> order = asked.turnsFirst();
-        double ofTurn = SHARE_OF_ROOM
-                * room
-                * (1 - loop.recurrence().momentum())
-                / asked.turns().size();
-        Skeleton skeleton = Skeleton.of(asked.rows(order), Math.max(TIGHTEST_SKELETON, ofTurn / 2));
-        Unproved.unless(skeleton.basis().cols() > 0, "its coefficients never leave zero");
         Curvature rows = survey.curvature();
+        double momentum = loop.recurrence().momentum();
+        // A miss points in no special direction, so it meets the root mean square of the eigenvalues.
+        double stiffness = loop.largestStep()
+                * Math.sqrt(rows.largest() * rows.trace() / traced.start().rows())
+                / 4;
+        Skeleton skeleton = Skeleton.of(asked.rows(order), momentum, stiffness, SHARE_OF_ROOM * room * (1 - momentum));
+        Unproved.unless(skeleton.basis().cols() > 0, "its coefficients never leave zero");
         double length = Norms.of(asked.get(asked.turns().getLast()).values());
         int exponent = Math.getExponent(
                 SHARE_OF_ROOM * room * length / (loop.gain() * Math.sqrt(rows.largest() * rows.weight())));

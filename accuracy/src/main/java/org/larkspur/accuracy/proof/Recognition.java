@@ -28,7 +28,7 @@ public final class Recognition extends LoopErrors {
         return expected.rule();
     }
 
-    double largestStep() {
+    public double largestStep() {
         return largestStep;
     }
 

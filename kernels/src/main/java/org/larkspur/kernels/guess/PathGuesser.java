@@ -33,9 +33,9 @@ public final class PathGuesser {
     private final Descent descent;
     private final RowMoments moments;
     private final int width;
-    private final double target;
     private final Budget budget;
 
+    private double target;
     private Optional<Matrix> wanted;
     private boolean gaveUp;
 
@@ -57,6 +57,11 @@ public final class PathGuesser {
         width = start.length;
         budget = new Budget(target);
         wanted = Optional.of(Matrix.row(start.clone()));
+    }
+
+    /** Changes the target, for the passes that are yet to be planned. */
+    public void aimAt(double newTarget) {
+        target = newTarget;
     }
 
     /** The points to evaluate in the next pass, one a row. Empty once the guess seems good enough, or hopeless. */

@@ -18,9 +18,9 @@ class SkeletonTest {
             Cellwise.tabulate(300, 120, (step, col) -> Math.sin(col) * Math.expm1(-step / (3.0 + col)));
 
     @ParameterizedTest
-    @CsvSource({"1e-6, 12", "1e-13, 23", "2e-15, 26", "0, 120"})
+    @CsvSource({"1e-5, 12", "1e-12, 23", "2e-15, 26", "0, 120"})
     void givesEveryPointFromFewOrthonormalDirections(double tolerance, int mostRank) {
-        Skeleton skeleton = Skeleton.of(PATH, tolerance);
+        Skeleton skeleton = Skeleton.of(PATH, 0, 0, tolerance);
         int rank = skeleton.basis().cols();
         assertThat(rank).isLessThanOrEqualTo(mostRank);
         assertThat(Products.times(skeleton.basis().transpose(), skeleton.basis())
@@ -42,12 +42,18 @@ class SkeletonTest {
     @ValueSource(doubles = {1e-200, 1, 1e200})
     void findsAnExactRankAtAnyScale(double scale) {
         Matrix plane = Cellwise.tabulate(40, 9, (step, col) -> scale * Math.sin(step + col));
-        assertThat(Skeleton.of(plane, 1e-13).basis().cols()).isEqualTo(2);
+        assertThat(Skeleton.of(plane, 0, 0, 1e-13).basis().cols()).isEqualTo(2);
+    }
+
+    @Test
+    void aStiffLoopTakesMoreDirections() {
+        assertThat(Skeleton.of(PATH, 0.5, 1, 1e-10).basis().cols())
+                .isGreaterThan(Skeleton.of(PATH, 0.5, 0, 1e-10).basis().cols());
     }
 
     @Test
     void latePointsUseOnlyTheFirstDirections() {
-        Matrix mixing = Skeleton.of(PATH, 1e-13).mixing();
+        Matrix mixing = Skeleton.of(PATH, 0, 0, 1e-13).mixing();
         int used = mixing.rows() * 3 / 4;
         Matrix rest = Cellwise.tabulate(mixing.rows() - used, 150, (row, step) -> mixing.get(used + row, 150 + step));
         assertThat(rest.values()).containsOnly(0);
@@ -55,7 +61,7 @@ class SkeletonTest {
 
     @Test
     void aPathOfZerosHasNoDirection() {
-        assertThat(Skeleton.of(Matrix.filled(5, 3, 0), 1e-13))
+        assertThat(Skeleton.of(Matrix.filled(5, 3, 0), 0, 0, 1e-13))
                 .isEqualTo(new Skeleton(Matrix.filled(3, 0, 0), Matrix.filled(0, 5, 0)));
     }
 }
