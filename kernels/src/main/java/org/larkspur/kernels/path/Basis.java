@@ -2,12 +2,14 @@ package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.BatchProducts.HEIGHT;
 import static org.larkspur.kernels.path.BatchProducts.LANES;
+import static org.larkspur.kernels.path.BatchProducts.MANY_REGISTERS;
 import static org.larkspur.kernels.path.BatchProducts.WIDTH;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.kernels.scan.Lanes;
 
 /**
  * The vectors that a batch's rows are multiplied with. They are kept side by side in blocks, for outer products,
@@ -16,7 +18,6 @@ import org.larkspur.algebra.Matrix;
 final class Basis {
     private final int rank;
     private final int width;
-    private final int stride;
     private final int inBlocks;
     private final double[] blocks;
     private final double[] others;
@@ -27,14 +28,13 @@ final class Basis {
     Basis(PathShape shape) {
         rank = shape.rank();
         width = shape.width();
-        stride = shape.stride();
-        int lanes = (rank + LANES / 4) / LANES * LANES;
-        inBlocks = lanes > LANES ? Math.min(rank, lanes) : 0;
+        int lanes = (rank + (LANES - 1) / 2) / LANES * LANES;
+        inBlocks = lanes > LANES || MANY_REGISTERS ? Math.min(rank, lanes) : 0;
         starts = IntStream.iterate(
                         0, first -> first < inBlocks, first -> first + (lanes - first == 4 * LANES ? 2 * LANES : WIDTH))
                 .toArray();
-        blocks = new double[starts.length * width * WIDTH];
-        others = new double[(rank - inBlocks) * stride];
+        blocks = new double[Lanes.padded(inBlocks) * width];
+        others = new double[(rank - inBlocks) * width];
         Matrix given = shape.points().basis();
         for (int col = 0; col < given.rows(); col++) {
             int place = shape.places()[col];
@@ -43,11 +43,11 @@ final class Basis {
                         given.values(),
                         col * rank + starts[block],
                         blocks,
-                        (block * width + place) * WIDTH,
+                        starts[block] * width + place * Lanes.padded(sizeOf(block)),
                         sizeOf(block));
             }
             for (int k = inBlocks; k < rank; k++) {
-                others[(k - inBlocks) * stride + place] = given.get(col, k);
+                others[(k - inBlocks) * width + place] = given.get(col, k);
             }
         }
     }
@@ -57,34 +57,32 @@ final class Basis {
     }
 
     static long bytes(PathShape shape) {
-        return (long) Double.BYTES * (shape.rank() + (shape.rank() > LANES ? WIDTH : 0)) * shape.stride();
+        return (long) Double.BYTES * (shape.rank() + LANES / 2) * shape.width();
     }
 
     /**
-     * Sets {@code out[k * ROWS + i]} to the product of row i with vector k. Up to three more rows are taken than are asked for.
+     * Sets {@code out[k * ROWS + i]} to the product of row i with vector k. It takes whole blocks of rows.
      *
      * @param sums room for the sums of one register block
      */
     void times(double[] design, int rows, double[] sums, double[] out) {
-        for (int row = 0; row < rows; row += HEIGHT) {
-            for (int block = 0; block < starts.length; block++) {
-                Arrays.fill(sums, 0);
-                if (sizeOf(block) > 2 * LANES) {
-                    BatchProducts.addScores(design, row * stride, stride, width, blocks, block * width * WIDTH, sums);
-                } else {
-                    BatchProducts.addFewerScores(
-                            design, row * stride, stride, width, blocks, block * width * WIDTH, sums);
-                }
-                transpose(sums, sizeOf(block), out, starts[block] * ROWS + row);
+        for (int block = 0; block < starts.length; block++) {
+            int lanes = Lanes.padded(sizeOf(block));
+            int top = starts[block] * width;
+            for (int row = 0; row < rows; row += HEIGHT) {
+                Arrays.fill(sums, 0, HEIGHT * lanes, 0);
+                BatchProducts.add(
+                        lanes / LANES, design, row * ROWS, ROWS * ROWS, 0, width, blocks, top, lanes, sums, 0);
+                transpose(sums, sizeOf(block), lanes, out, starts[block] * ROWS + row);
             }
-            BatchProducts.dots(design, row * stride, others, stride, width, out, inBlocks * ROWS + row);
         }
+        DotProducts.of(design, rows, others, width, out, inBlocks * ROWS);
     }
 
-    private static void transpose(double[] block, int vectors, double[] out, int at) {
+    private static void transpose(double[] block, int vectors, int lanes, double[] out, int at) {
         for (int k = 0; k < vectors; k++) {
             for (int row = 0; row < HEIGHT; row++) {
-                out[at + k * ROWS + row] = block[row * WIDTH + k];
+                out[at + k * ROWS + row] = block[row * lanes + k];
             }
         }
     }

@@ -3,25 +3,24 @@ package org.larkspur.kernels.path;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The two matrix products of a {@link PathBatch}, in register blocks. The blocks are written out, because a vector that
- * is passed to a call may be boxed.
+ * The matrix products of a {@link PathBatch}, as outer products in register blocks. A left factor is kept in strips of {@link
+ * PathBatch#ROWS} columns, so that the distance between its rows is a constant and takes no register. The blocks are written
+ * out, because a vector that is passed to a call may be boxed.
  */
 final class BatchProducts {
     static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
     static final int LANES = SPECIES.length();
 
-    /** Of sixteen registers, the compiler can spare only eight for dot products ({@code journal/1500}). */
-    private static final boolean MANY_REGISTERS = LANES >= 8;
+    /** Thirty-two, and not sixteen. */
+    static final boolean MANY_REGISTERS = LANES >= 8;
 
-    /** The points in a block of {@link #dots}. */
-    private static final int SEVERAL = MANY_REGISTERS ? 4 : 2;
+    private static final int LOW = 4;
 
-    /** The rows and the columns of a block of {@link #add}. */
-    static final int HEIGHT = 4;
+    /** The rows and the columns of a whole block. */
+    static final int HEIGHT = MANY_REGISTERS ? 2 * LOW : LOW;
 
     static final int WIDTH = 3 * LANES;
 
@@ -31,210 +30,217 @@ final class BatchProducts {
         return Math.ceilDiv(rows, HEIGHT) * HEIGHT;
     }
 
-    /**
-     * Sets {@code out[at + k * ROWS + i]} to the product of row i of {@code x}, for the four from {@code first} on, with row k
-     * of {@code w}, over their first {@code width} columns.
-     */
-    static void dots(double[] x, int first, double[] w, int stride, int width, double[] out, int at) {
-        int point = 0;
-        for (; (point + SEVERAL) * stride <= w.length; point += SEVERAL) {
-            dotsOfSeveral(x, first, w, point * stride, stride, width, out, at + point * ROWS);
-        }
-        for (; point * stride < w.length; point++) {
-            dotsOfOne(x, first, w, point * stride, stride, width, out, at + point * ROWS);
-        }
+    static int heightOfSums(int rows) {
+        return rows % HEIGHT == 1 ? rows : Math.ceilDiv(rows, LOW) * LOW;
     }
 
     /**
-     * {@code c += a %*% b}, where each product is summed from zero before it is added. The rows of {@code a} start at {@code
-     * from} and lie {@link PathBatch#ROWS} apart. Those of {@code b}, from {@code first} on, and of {@code c} are {@code stride} long, which
-     * is whole blocks. Both {@code a} and {@code c} have a {@link #paddedHeight}.
+     * {@code sums += factors %*% design}, over the design's first rows and places. The factors have a {@link #paddedHeight}.
+     * The sums are in strips as the design is, and have the {@link #heightOfSums}.
      */
-    static void add(double[] a, int from, int height, int depth, double[] b, int first, int stride, double[] c) {
-        for (int col = 0; col < stride; col += WIDTH) {
+    static void add(double[] factors, int height, double[] design, int rows, int width, double[] sums) {
+        for (int place = 0; place < width; place += WIDTH) {
+            int top = PathBatch.indexOf(place);
+            int vectors = Math.ceilDiv(width - place, LANES);
+            int first = indexOf(place, heightOfSums(height));
             for (int row = 0; row < height; row += HEIGHT) {
-                if (row + 1 == height) {
-                    addOne(a, from + row * ROWS, depth, b, first + col, stride, c, row * stride + col);
+                int from = row * ROWS;
+                if (height - row == 1) {
+                    addOne(factors, from, rows, design, top, sums, first + from);
+                } else if (MANY_REGISTERS && height - row <= LOW) {
+                    addLow(factors, from, rows, design, top, sums, first + from);
                 } else {
-                    addFour(a, from + row * ROWS, depth, b, first + col, stride, c, row * stride + col);
+                    add(vectors, factors, from, 0, 0, rows, design, top, ROWS, sums, first + from);
                 }
             }
         }
     }
 
-    private static void dotsOfSeveral(
-            double[] x, int row, double[] w, int point, int stride, int width, double[] out, int at) {
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector s00 = zero, s01 = zero, s02 = zero, s03 = zero;
-        DoubleVector s10 = zero, s11 = zero, s12 = zero, s13 = zero;
-        DoubleVector s20 = zero, s21 = zero, s22 = zero, s23 = zero;
-        DoubleVector s30 = zero, s31 = zero, s32 = zero, s33 = zero;
-        for (int col = 0; col < width; col += LANES) {
-            DoubleVector x0 = DoubleVector.fromArray(SPECIES, x, row + col);
-            DoubleVector x1 = DoubleVector.fromArray(SPECIES, x, row + stride + col);
-            DoubleVector x2 = DoubleVector.fromArray(SPECIES, x, row + 2 * stride + col);
-            DoubleVector x3 = DoubleVector.fromArray(SPECIES, x, row + 3 * stride + col);
-            DoubleVector w0 = DoubleVector.fromArray(SPECIES, w, point + col);
-            s00 = x0.fma(w0, s00);
-            s01 = x1.fma(w0, s01);
-            s02 = x2.fma(w0, s02);
-            s03 = x3.fma(w0, s03);
-            DoubleVector w1 = DoubleVector.fromArray(SPECIES, w, point + stride + col);
-            s10 = x0.fma(w1, s10);
-            s11 = x1.fma(w1, s11);
-            s12 = x2.fma(w1, s12);
-            s13 = x3.fma(w1, s13);
-            if (MANY_REGISTERS) {
-                DoubleVector w2 = DoubleVector.fromArray(SPECIES, w, point + 2 * stride + col);
-                s20 = x0.fma(w2, s20);
-                s21 = x1.fma(w2, s21);
-                s22 = x2.fma(w2, s22);
-                s23 = x3.fma(w2, s23);
-                DoubleVector w3 = DoubleVector.fromArray(SPECIES, w, point + 3 * stride + col);
-                s30 = x0.fma(w3, s30);
-                s31 = x1.fma(w3, s31);
-                s32 = x2.fma(w3, s32);
-                s33 = x3.fma(w3, s33);
-            }
-        }
-        out[at] = s00.reduceLanes(VectorOperators.ADD);
-        out[at + 1] = s01.reduceLanes(VectorOperators.ADD);
-        out[at + 2] = s02.reduceLanes(VectorOperators.ADD);
-        out[at + 3] = s03.reduceLanes(VectorOperators.ADD);
-        out[at + ROWS] = s10.reduceLanes(VectorOperators.ADD);
-        out[at + ROWS + 1] = s11.reduceLanes(VectorOperators.ADD);
-        out[at + ROWS + 2] = s12.reduceLanes(VectorOperators.ADD);
-        out[at + ROWS + 3] = s13.reduceLanes(VectorOperators.ADD);
-        if (MANY_REGISTERS) {
-            out[at + 2 * ROWS] = s20.reduceLanes(VectorOperators.ADD);
-            out[at + 2 * ROWS + 1] = s21.reduceLanes(VectorOperators.ADD);
-            out[at + 2 * ROWS + 2] = s22.reduceLanes(VectorOperators.ADD);
-            out[at + 2 * ROWS + 3] = s23.reduceLanes(VectorOperators.ADD);
-            out[at + 3 * ROWS] = s30.reduceLanes(VectorOperators.ADD);
-            out[at + 3 * ROWS + 1] = s31.reduceLanes(VectorOperators.ADD);
-            out[at + 3 * ROWS + 2] = s32.reduceLanes(VectorOperators.ADD);
-            out[at + 3 * ROWS + 3] = s33.reduceLanes(VectorOperators.ADD);
+    /** Where a column begins in a matrix of that height which is kept in strips. */
+    static int indexOf(int col, int height) {
+        return col / ROWS * ROWS * height + col % ROWS;
+    }
+
+    /**
+     * One block of {@code c += a %*% b}, up to three vectors wide. Each product is summed from zero before it is added.
+     *
+     * @param from where the block's first row begins in the first strip of {@code a}
+     * @param strip from one strip of {@code a} to the next
+     * @param first the first column of {@code a} that counts, and the row of {@code b} that begins at {@code top}
+     * @param stride from one row of {@code b} or {@code c} to the next
+     */
+    static void add(
+            int vectors,
+            double[] a,
+            int from,
+            int strip,
+            int first,
+            int end,
+            double[] b,
+            int top,
+            int stride,
+            double[] c,
+            int at) {
+        switch (vectors) {
+            case 1 -> addThird(a, from, strip, first, end, b, top, stride, c, at);
+            case 2 -> addTwoThirds(a, from, strip, first, end, b, top, stride, c, at);
+            default -> addWhole(a, from, strip, first, end, b, top, stride, c, at);
         }
     }
 
-    private static void dotsOfOne(
-            double[] x, int row, double[] w, int point, int stride, int width, double[] out, int at) {
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector s00 = zero, s01 = zero, s02 = zero, s03 = zero;
-        for (int col = 0; col < width; col += LANES) {
-            DoubleVector x0 = DoubleVector.fromArray(SPECIES, x, row + col);
-            DoubleVector x1 = DoubleVector.fromArray(SPECIES, x, row + stride + col);
-            DoubleVector x2 = DoubleVector.fromArray(SPECIES, x, row + 2 * stride + col);
-            DoubleVector x3 = DoubleVector.fromArray(SPECIES, x, row + 3 * stride + col);
-            DoubleVector w0 = DoubleVector.fromArray(SPECIES, w, point + col);
-            s00 = x0.fma(w0, s00);
-            s01 = x1.fma(w0, s01);
-            s02 = x2.fma(w0, s02);
-            s03 = x3.fma(w0, s03);
-        }
-        out[at] = s00.reduceLanes(VectorOperators.ADD);
-        out[at + 1] = s01.reduceLanes(VectorOperators.ADD);
-        out[at + 2] = s02.reduceLanes(VectorOperators.ADD);
-        out[at + 3] = s03.reduceLanes(VectorOperators.ADD);
+    private static void addWhole(
+            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
+        addBlock(a, from, strip, first, end, b, top, stride, c, at, 3, MANY_REGISTERS);
     }
 
-    /** Adds the products of four rows of {@code x} with one block of vectors, which lie side by side from {@code first} on. */
-    static void addScores(double[] x, int from, int stride, int width, double[] vectors, int first, double[] block) {
-        addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0, true);
+    private static void addTwoThirds(
+            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
+        addBlock(a, from, strip, first, end, b, top, stride, c, at, 2, MANY_REGISTERS);
     }
 
-    /** Likewise, for the first two thirds of the block. */
-    static void addFewerScores(
-            double[] x, int from, int stride, int width, double[] vectors, int first, double[] block) {
-        addBlock(x, from, stride, width, vectors, first, WIDTH, block, 0, false);
+    private static void addThird(
+            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
+        addBlock(a, from, strip, first, end, b, top, stride, c, at, 1, MANY_REGISTERS);
     }
 
-    /** One block of {@link #add}. */
-    static void addFour(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
-        addBlock(a, from, ROWS, depth, b, first, stride, c, at, true);
+    private static void addLow(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
+        addBlock(a, from, 0, 0, depth, b, top, ROWS, c, at, 3, false);
     }
 
-    /** A site has this inlined, because each caller fixes one of the two strides. With neither fixed it lacks registers. */
+    /** A site has this inlined, so that each caller's copy has only the sums that it needs. */
     private static void addBlock(
             double[] a,
             int from,
-            int apart,
-            int depth,
-            double[] b,
+            int strip,
             int first,
+            int end,
+            double[] b,
+            int top,
             int stride,
             double[] c,
             int at,
-            boolean whole) {
+            int vectors,
+            boolean tall) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero;
         DoubleVector s10 = zero, s11 = zero, s12 = zero;
         DoubleVector s20 = zero, s21 = zero, s22 = zero;
         DoubleVector s30 = zero, s31 = zero, s32 = zero;
-        for (int k = from, row = first; k < from + depth; k++, row += stride) {
+        DoubleVector s40 = zero, s41 = zero, s42 = zero;
+        DoubleVector s50 = zero, s51 = zero, s52 = zero;
+        DoubleVector s60 = zero, s61 = zero, s62 = zero;
+        DoubleVector s70 = zero, s71 = zero, s72 = zero;
+        for (int col = first, row = top; col != end; col++, row += stride) {
+            int k = from + col + col / ROWS * (strip - ROWS);
             DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
-            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
-            DoubleVector b2 = whole ? DoubleVector.fromArray(SPECIES, b, row + 2 * LANES) : b1;
-            DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
-            s00 = a0.fma(b0, s00);
-            s01 = a0.fma(b1, s01);
-            s02 = whole ? a0.fma(b2, s02) : s02;
-            keepOrder(whole, k, -1 - depth);
-            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[k + apart]);
-            s10 = a1.fma(b0, s10);
-            s11 = a1.fma(b1, s11);
-            s12 = whole ? a1.fma(b2, s12) : s12;
-            keepOrder(whole, k, -2 - depth);
-            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[k + 2 * apart]);
-            s20 = a2.fma(b0, s20);
-            s21 = a2.fma(b1, s21);
-            s22 = whole ? a2.fma(b2, s22) : s22;
-            keepOrder(whole, k, -3 - depth);
-            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[k + 3 * apart]);
-            s30 = a3.fma(b0, s30);
-            s31 = a3.fma(b1, s31);
-            s32 = whole ? a3.fma(b2, s32) : s32;
+            DoubleVector b1 = vectors > 1 ? DoubleVector.fromArray(SPECIES, b, row + LANES) : b0;
+            DoubleVector b2 = vectors > 2 ? DoubleVector.fromArray(SPECIES, b, row + 2 * LANES) : b0;
+            DoubleVector x = DoubleVector.broadcast(SPECIES, a[k]);
+            s00 = x.fma(b0, s00);
+            s01 = vectors > 1 ? x.fma(b1, s01) : s01;
+            s02 = vectors > 2 ? x.fma(b2, s02) : s02;
+            keepOrder(vectors, k, -1 - end);
+            x = DoubleVector.broadcast(SPECIES, a[k + ROWS]);
+            s10 = x.fma(b0, s10);
+            s11 = vectors > 1 ? x.fma(b1, s11) : s11;
+            s12 = vectors > 2 ? x.fma(b2, s12) : s12;
+            keepOrder(vectors, k, -2 - end);
+            x = DoubleVector.broadcast(SPECIES, a[k + 2 * ROWS]);
+            s20 = x.fma(b0, s20);
+            s21 = vectors > 1 ? x.fma(b1, s21) : s21;
+            s22 = vectors > 2 ? x.fma(b2, s22) : s22;
+            keepOrder(vectors, k, -3 - end);
+            x = DoubleVector.broadcast(SPECIES, a[k + 3 * ROWS]);
+            s30 = x.fma(b0, s30);
+            s31 = vectors > 1 ? x.fma(b1, s31) : s31;
+            s32 = vectors > 2 ? x.fma(b2, s32) : s32;
+
+            if (tall) {
+                x = DoubleVector.broadcast(SPECIES, a[k + 4 * ROWS]);
+                s40 = x.fma(b0, s40);
+                s41 = vectors > 1 ? x.fma(b1, s41) : s41;
+                s42 = vectors > 2 ? x.fma(b2, s42) : s42;
+                x = DoubleVector.broadcast(SPECIES, a[k + 5 * ROWS]);
+                s50 = x.fma(b0, s50);
+                s51 = vectors > 1 ? x.fma(b1, s51) : s51;
+                s52 = vectors > 2 ? x.fma(b2, s52) : s52;
+                x = DoubleVector.broadcast(SPECIES, a[k + 6 * ROWS]);
+                s60 = x.fma(b0, s60);
+                s61 = vectors > 1 ? x.fma(b1, s61) : s61;
+                s62 = vectors > 2 ? x.fma(b2, s62) : s62;
+                x = DoubleVector.broadcast(SPECIES, a[k + 7 * ROWS]);
+                s70 = x.fma(b0, s70);
+                s71 = vectors > 1 ? x.fma(b1, s71) : s71;
+                s72 = vectors > 2 ? x.fma(b2, s72) : s72;
+            }
         }
         s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
         s10.add(DoubleVector.fromArray(SPECIES, c, at + stride)).intoArray(c, at + stride);
         s20.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride)).intoArray(c, at + 2 * stride);
         s30.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride)).intoArray(c, at + 3 * stride);
-        s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
-        s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)).intoArray(c, at + stride + LANES);
-        s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)).intoArray(c, at + 2 * stride + LANES);
-        s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)).intoArray(c, at + 3 * stride + LANES);
-        s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
-        s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
-        s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
-                .intoArray(c, at + 2 * stride + 2 * LANES);
-        s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
-                .intoArray(c, at + 3 * stride + 2 * LANES);
+        if (tall) {
+            s40.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride)).intoArray(c, at + 4 * stride);
+            s50.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride)).intoArray(c, at + 5 * stride);
+            s60.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride)).intoArray(c, at + 6 * stride);
+            s70.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride)).intoArray(c, at + 7 * stride);
+        }
+        if (vectors > 1) {
+            s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
+            s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)).intoArray(c, at + stride + LANES);
+            s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)).intoArray(c, at + 2 * stride + LANES);
+            s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)).intoArray(c, at + 3 * stride + LANES);
+            if (tall) {
+                s41.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + LANES))
+                        .intoArray(c, at + 4 * stride + LANES);
+                s51.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + LANES))
+                        .intoArray(c, at + 5 * stride + LANES);
+                s61.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + LANES))
+                        .intoArray(c, at + 6 * stride + LANES);
+                s71.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + LANES))
+                        .intoArray(c, at + 7 * stride + LANES);
+            }
+        }
+        if (vectors > 2) {
+            s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
+            s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
+            s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
+                    .intoArray(c, at + 2 * stride + 2 * LANES);
+            s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
+                    .intoArray(c, at + 3 * stride + 2 * LANES);
+            if (tall) {
+                s42.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + 2 * LANES))
+                        .intoArray(c, at + 4 * stride + 2 * LANES);
+                s52.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + 2 * LANES))
+                        .intoArray(c, at + 5 * stride + 2 * LANES);
+                s62.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + 2 * LANES))
+                        .intoArray(c, at + 6 * stride + 2 * LANES);
+                s72.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + 2 * LANES))
+                        .intoArray(c, at + 7 * stride + 2 * LANES);
+            }
+        }
     }
 
     /**
      * A test that never holds. The compiler moves no load across it, and would otherwise load all four factors at once.
      * Twelve sums and three vectors leave AVX2 only one register for them ({@code journal/1645}). It would see through a constant.
      */
-    private static void keepOrder(boolean whole, int index, int negative) {
-        if (whole && !MANY_REGISTERS && index == negative) {
+    private static void keepOrder(int vectors, int index, int negative) {
+        if (!MANY_REGISTERS && vectors > 2 && index == negative) {
             throw new IndexOutOfBoundsException(index);
         }
     }
 
-    private static void addOne(double[] a, int from, int depth, double[] b, int first, int stride, double[] c, int at) {
+    private static void addOne(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector s00 = zero, s01 = zero, s02 = zero;
-        for (int k = from, row = first; k < from + depth; k++, row += stride) {
-            DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[k]);
-            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
-            s00 = a0.fma(b0, s00);
-            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
-            s01 = a0.fma(b1, s01);
-            DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, row + 2 * LANES);
-            s02 = a0.fma(b2, s02);
+        DoubleVector s0 = zero, s1 = zero, s2 = zero;
+        for (int k = from, row = top; k < from + depth; k++, row += ROWS) {
+            DoubleVector x = DoubleVector.broadcast(SPECIES, a[k]);
+            s0 = x.fma(DoubleVector.fromArray(SPECIES, b, row), s0);
+            s1 = x.fma(DoubleVector.fromArray(SPECIES, b, row + LANES), s1);
+            s2 = x.fma(DoubleVector.fromArray(SPECIES, b, row + 2 * LANES), s2);
         }
-        s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
-        s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
-        s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
+        s0.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
+        s1.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
+        s2.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
     }
 }

@@ -7,12 +7,13 @@ import static org.larkspur.kernels.path.PathBatch.ROWS;
 import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
 
-/** A fixed matrix that multiplies a batch's values from the left, kept in the strips that {@link BatchProducts#addFour} reads. The zeros that end its rows cost nothing. */
+/** A fixed matrix that multiplies a batch's values from the left, kept in the strips that {@link BatchProducts} reads. The zeros that begin or end its rows cost nothing. */
 final class Factor {
     private final int height;
     private final double[] strips;
 
-    /** For each block of rows, the column from which they hold only zeros. */
+    // For each block of rows, the columns outside which they hold only zeros.
+    private final int[] starts;
     private final int[] ends;
 
     Factor(Matrix matrix) {
@@ -30,12 +31,15 @@ final class Factor {
             }
         }
         ends = new int[height / HEIGHT];
+        starts = new int[ends.length];
+        Arrays.fill(starts, cols);
         for (int row = 0; row < matrix.rows(); row++) {
-            int end = cols;
-            while (end > ends[row / HEIGHT] && matrix.get(row, end - 1) == 0) {
-                end--;
+            for (int col = 0; col < cols; col++) {
+                if (matrix.get(row, col) != 0) {
+                    starts[row / HEIGHT] = Math.min(starts[row / HEIGHT], col);
+                    ends[row / HEIGHT] = Math.max(ends[row / HEIGHT], col + 1);
+                }
             }
-            ends[row / HEIGHT] = end;
         }
     }
 
@@ -48,14 +52,13 @@ final class Factor {
     /** Likewise, but adds them, and for rows of any length in whole blocks. */
     void addProduct(double[] values, int stride, int firstRow, int rows, double[] out) {
         for (int row = 0; row < rows; row += HEIGHT) {
+            int first = starts[(firstRow + row) / HEIGHT];
             int end = ends[(firstRow + row) / HEIGHT];
-            for (int first = 0; first < end; first += ROWS) {
-                int from = first * height + (firstRow + row) * ROWS;
-                int depth = Math.min(ROWS, end - first);
-                for (int col = 0; col < stride; col += WIDTH) {
-                    BatchProducts.addFour(
-                            strips, from, depth, values, first * stride + col, stride, out, row * stride + col);
-                }
+            int from = (firstRow + row) * ROWS;
+            for (int col = 0; first < end && col < stride; col += WIDTH) {
+                int top = first * stride + col;
+                BatchProducts.add(
+                        3, strips, from, height * ROWS, first, end, values, top, stride, out, row * stride + col);
             }
         }
     }

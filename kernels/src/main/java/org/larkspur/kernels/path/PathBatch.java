@@ -5,13 +5,14 @@ import static org.larkspur.kernels.path.BatchProducts.SPECIES;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.kernels.scan.VectorFunctions;
 
 /**
- * A few rows, and their residuals at every point of a path. The design is row-major. Whatever has a value for each point
+ * A few rows, and their residuals at every point of a path. The design is row-major within strips of {@link #ROWS} places. Whatever has a value for each point
  * and row is point-major, so that vectors run along the rows and any number of points fills them.
  */
 public final class PathBatch {
@@ -19,31 +20,40 @@ public final class PathBatch {
     public static final int ROWS = 48;
 
     private static final int SHARED_STRIDE = 528;
+    private static final int SHARED_POINTS = 400;
 
-    /** Eighty jobs' own copies of the rows would push each other out of the cache, which few points cannot pay for. */
-    private static final ThreadLocal<double[]> SHARED_DESIGN =
-            ThreadLocal.withInitial(() -> new double[ROWS * SHARED_STRIDE]);
+    /** Eighty jobs' own arrays would push each other out of the cache. */
+    private static final ThreadLocal<Room> SHARED =
+            ThreadLocal.withInitial(() -> new Room(SHARED_STRIDE, SHARED_POINTS, SHARED_POINTS));
 
     private final PathShape shape;
     private final Points points;
+    private final Room own;
     private final double[] label = new double[ROWS];
     private final double[] offset = new double[ROWS];
     private final double[] logarithms = new double[ROWS];
     private final double[] block = new double[BatchProducts.HEIGHT * BatchProducts.WIDTH];
 
     /** The scores, and then the losses without their weights. */
-    final double[] losses;
+    double[] losses;
 
     /** The probabilities, and then the residuals without their weights. */
-    final double[] misses;
-
-    /** The rows' products with the basis. */
-    final double[] reduced;
+    double[] misses;
 
     final double[] weight = new double[ROWS];
-    final int stride;
     double[] design;
     int rows;
+
+    /** @param reduced for the rows' products with the basis */
+    private record Room(double[] design, double[] reduced, double[] losses, double[] misses) {
+        Room(int stride, int rank, int points) {
+            this(
+                    new double[ROWS * stride],
+                    new double[ROWS * rank],
+                    new double[ROWS * points],
+                    new double[ROWS * points]);
+        }
+    }
 
     /** A path's points as the products read them. All the batches of a pass share one. */
     public static final class Points {
@@ -68,28 +78,43 @@ public final class PathBatch {
     public PathBatch(Points points) {
         this.points = points;
         shape = points.shape;
-        stride = shape.stride();
-        losses = new double[BatchProducts.paddedHeight(shape.count()) * ROWS];
-        misses = new double[losses.length];
-        reduced = points.mixing.isPresent() ? new double[shape.rank() * ROWS] : losses;
-        design = isBrief(shape) ? null : new double[ROWS * stride];
+        int stride = isBrief(shape) ? 0 : shape.stride();
+        own = sharesValues(shape)
+                ? new Room(stride, 0, 0)
+                : new Room(stride, shape.rank(), BatchProducts.paddedHeight(shape.count()));
     }
 
     public static long bytes(PathShape shape) {
-        return (long) Double.BYTES
-                * ROWS
-                * (2L * shape.count() + shape.rank() + 16 + (isBrief(shape) ? 0 : shape.stride()));
+        long values = sharesValues(shape) ? 0 : 2L * shape.count() + shape.rank();
+        return Double.BYTES * ROWS * (values + 24 + (isBrief(shape) ? 0 : shape.stride()));
     }
 
-    /** Whether a batch's rows last only until its thread fills another batch. */
+    private static boolean sharesValues(PathShape shape) {
+        return Math.max(shape.count(), shape.rank()) <= SHARED_POINTS;
+    }
+
+    /** Whether even a batch that is not full must be used before its thread begins another. */
     public static boolean isBrief(PathShape shape) {
         return shape.count() <= ROWS && shape.stride() <= SHARED_STRIDE;
     }
 
-    /** Where the design's next rows are to be written, before they are {@link #append}ed. */
-    public double[] design() {
-        if (rows == 0 && isBrief(shape)) {
-            design = SHARED_DESIGN.get();
+    /** Where a place lies in the design's first row. In each further row it lies {@link #ROWS} cells on. */
+    static int indexOf(int place) {
+        return BatchProducts.indexOf(place, ROWS);
+    }
+
+    /** Likewise for each vector of some places. */
+    public static int[] indicesOfVectors(int first, int places) {
+        return IntStream.range(0, places / LANES)
+                .map(vector -> indexOf(first + vector * LANES))
+                .toArray();
+    }
+
+    /** Where so many further rows are to be written, before they are {@link #append}ed. A batch that they fill must be used at once. */
+    public double[] design(int coming) {
+        if (rows == 0) {
+            boolean shared = isBrief(shape) || (coming == ROWS && shape.stride() <= SHARED_STRIDE);
+            design = (shared ? SHARED.get() : own).design;
         }
         return design;
     }
@@ -109,12 +134,15 @@ public final class PathBatch {
         rows = 0;
     }
 
-    /** Computes the scores and probabilities, and returns whether every row meets the path's terms. */
+    /** Computes the scores and probabilities, which last until the thread's next batch does. Returns whether every row meets the path's terms. */
     public boolean predict() {
-        int cells = shape.count() * ROWS;
+        Room room = sharesValues(shape) ? SHARED.get() : own;
+        losses = room.losses;
+        misses = room.misses;
+        double[] reduced = points.mixing.isPresent() ? room.reduced : losses;
         points.basis.times(design, rows, block, reduced);
         if (rows < ROWS) {
-            blankUnusedRows();
+            blankUnusedRows(reduced);
         }
         points.mixing.ifPresent(mixing -> mixing.times(reduced, 0, shape.count(), losses));
         boolean admitted = true;
@@ -126,12 +154,11 @@ public final class PathBatch {
         if (offsets) {
             PointValues.add(losses, shape.count(), offset, 1);
         }
-        VectorFunctions.map(UnaryOp.SIGMOID, losses, misses, cells);
-        return admitted
-                && PointValues.allWithin(losses, cells, Math.min(shape.terms().mostScore(), Double.MAX_VALUE));
+        double largest = Sigmoids.of(losses, misses, shape.count() * ROWS);
+        return admitted && shape.terms().admitsScore(largest);
     }
 
-    private void blankUnusedRows() {
+    private void blankUnusedRows(double[] reduced) {
         for (int k = 0; k < shape.rank(); k++) {
             Arrays.fill(reduced, k * ROWS + rows, (k + 1) * ROWS, 0);
         }
@@ -173,11 +200,15 @@ public final class PathBatch {
     }
 
     public double cell(int row, int place) {
-        return design[row * stride + place];
+        return design[indexOf(place) + row * ROWS];
     }
 
     public double[] copyOf(int row) {
-        return Arrays.copyOfRange(design, row * stride, row * stride + shape.width());
+        double[] cells = new double[shape.width()];
+        for (int place = 0; place < cells.length; place += ROWS) {
+            System.arraycopy(design, indexOf(place) + row * ROWS, cells, place, Math.min(ROWS, cells.length - place));
+        }
+        return cells;
     }
 
     /** The residuals, once the batch has been compared with its labels. */

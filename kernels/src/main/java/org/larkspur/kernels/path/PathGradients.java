@@ -17,7 +17,7 @@ public final class PathGradients {
 
     public PathGradients(PathShape shape) {
         this.shape = shape;
-        sums = new ProductSums(shape.count(), shape.stride());
+        sums = new ProductSums(shape.count(), shape.width());
         sample = shape.mostSkeletonRank() > 0 ? new MadeUpRows(shape.count()) : null;
     }
 
@@ -41,7 +41,7 @@ public final class PathGradients {
         if (open != null && open.completedBy(batch.losses, batch.rows)) {
             sample = null;
             shortcut = ResidualSkeleton.of(open.probabilities(), shape.terms().misfit(), shape.mostSkeletonRank())
-                    .map(skeleton -> new Shortcut(skeleton, new ProductSums(skeleton.rank(), shape.stride())))
+                    .map(skeleton -> new Shortcut(skeleton, new ProductSums(skeleton.rank(), shape.width())))
                     .orElse(null);
         }
     }
@@ -107,7 +107,9 @@ public final class PathGradients {
             for (int curve = 0; curve < coefficients.points(); curve++) {
                 fit.coefficients[curve * ROWS + row] = 0;
             }
-            System.arraycopy(batch.design, row * batch.stride, oddDesign, oddRows * batch.stride, batch.stride);
+            for (int strip = 0; strip < oddDesign.length; strip += ROWS * ROWS) {
+                System.arraycopy(batch.design, strip + row * ROWS, oddDesign, strip + oddRows * ROWS, ROWS);
+            }
             for (int at = 0, end = shape.count() * ROWS; at < end; at += ROWS) {
                 oddResiduals[at + oddRows] = batch.weight[row] * batch.misses[at + row];
             }
@@ -134,7 +136,7 @@ public final class PathGradients {
     public void conclude() {
         Shortcut taken = shortcut;
         if (taken != null) {
-            sums.addCarefully(taken.skeleton().spread(taken.sums(), shape.stride()));
+            sums.addRows(taken.skeleton().spread(taken.sums(), shape.stride()), shape.stride());
         }
         shortcut = null;
         sample = null;

@@ -26,9 +26,9 @@ public record PathShape(PathPoints points, PathTerms terms, int[] places, int wi
         return points.basis().cols();
     }
 
-    /** From one row of a batch to the next. */
+    /** The width in whole strips. */
     public int stride() {
-        return Math.ceilDiv(width, BatchProducts.WIDTH) * BatchProducts.WIDTH;
+        return Math.ceilDiv(width, PathBatch.ROWS) * PathBatch.ROWS;
     }
 
     /** The highest rank at which a {@link ResidualSkeleton} saves a fifth of the plain product, or 0 if none is likely to. */
@@ -53,6 +53,6 @@ public record PathShape(PathPoints points, PathTerms terms, int[] places, int wi
 
     /** The heap of a number for each point and place. */
     public long bytesOfGradients() {
-        return (long) Double.BYTES * BatchProducts.paddedHeight(count()) * stride();
+        return (long) Double.BYTES * ProductSums.cells(count(), width);
     }
 }

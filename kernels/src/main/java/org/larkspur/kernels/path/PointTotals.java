@@ -35,7 +35,7 @@ public final class PointTotals {
      */
     public void addDrift(PathBatch batch, int width, double steadyRatio, double[] lengths) {
         for (int row = 0; row < ROWS; row++) {
-            lengths[row] = row < batch.rows ? batch.weight[row] * squares(batch.design, row * batch.stride, width) : 0;
+            lengths[row] = row < batch.rows ? batch.weight[row] * squares(batch.design, row * ROWS, width) : 0;
         }
         for (int point = 1; point < rises.length; point++) {
             addDrift(batch.misses, point, -1 / steadyRatio, lengths);
@@ -45,7 +45,7 @@ public final class PointTotals {
     private static double squares(double[] cells, int from, int width) {
         DoubleVector sum = DoubleVector.zero(SPECIES);
         for (int col = 0; col < width; col += LANES) {
-            DoubleVector cell = DoubleVector.fromArray(SPECIES, cells, from + col);
+            DoubleVector cell = DoubleVector.fromArray(SPECIES, cells, from + PathBatch.indexOf(col));
             sum = sum.add(cell.mul(cell));
         }
         return sum.reduceLanes(VectorOperators.ADD);

@@ -79,15 +79,4 @@ public record PointValues(double[] unweighted, int points, double[] weights) {
             }
         }
     }
-
-    /** Whether no magnitude is above the limit, and none is NaN. */
-    static boolean allWithin(double[] values, int count, double limit) {
-        LongVector most = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(limit));
-        LongVector room = LongVector.zero(LongVector.SPECIES_PREFERRED);
-        for (int at = 0; at < count; at += LANES) {
-            room = room.or(
-                    most.sub(DoubleVector.fromArray(SPECIES, values, at).abs().reinterpretAsLongs()));
-        }
-        return room.reduceLanes(VectorOperators.OR) >= 0;
-    }
 }

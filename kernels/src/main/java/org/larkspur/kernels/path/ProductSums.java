@@ -1,5 +1,7 @@
 package org.larkspur.kernels.path;
 
+import static org.larkspur.kernels.path.PathBatch.ROWS;
+
 import java.util.Arrays;
 import org.larkspur.kernels.dense.CompensatedSum;
 
@@ -11,15 +13,19 @@ final class ProductSums {
     private static final int BATCHES_ADDED_PLAINLY = 12;
 
     private final int height;
-    private final int stride;
+    private final int width;
     private final double[] sums;
     private final double[] carries;
 
-    ProductSums(int height, int stride) {
+    ProductSums(int height, int width) {
         this.height = height;
-        this.stride = stride;
-        sums = new double[height * stride];
+        this.width = width;
+        sums = new double[cells(height, width)];
         carries = new double[sums.length];
+    }
+
+    static int cells(int height, int width) {
+        return BatchProducts.heightOfSums(height) * Math.ceilDiv(width, ROWS) * ROWS;
     }
 
     /** One thread's latest batches. */
@@ -30,9 +36,9 @@ final class ProductSums {
         /** @param factors point-major */
         void add(double[] factors, double[] design, int rows) {
             if (open == null) {
-                open = new double[BatchProducts.paddedHeight(height) * stride];
+                open = new double[sums.length];
             }
-            BatchProducts.add(factors, 0, height, rows, design, 0, stride, open);
+            BatchProducts.add(factors, height, design, rows, width, open);
             if (++batches == BATCHES_ADDED_PLAINLY) {
                 close();
             }
@@ -47,7 +53,19 @@ final class ProductSums {
         }
     }
 
-    synchronized void addCarefully(double[] terms) {
+    /** Adds a term to each sum, from rows that are {@code stride} long. */
+    void addRows(double[] rows, int stride) {
+        double[] terms = new double[sums.length];
+        for (int vector = 0; vector < height; vector++) {
+            for (int place = 0; place < width; place += ROWS) {
+                System.arraycopy(
+                        rows, vector * stride + place, terms, indexOf(vector, place), Math.min(ROWS, width - place));
+            }
+        }
+        addCarefully(terms);
+    }
+
+    private synchronized void addCarefully(double[] terms) {
         for (int at = 0; at < sums.length; at++) {
             double before = sums[at];
             double term = terms[at];
@@ -63,6 +81,11 @@ final class ProductSums {
     }
 
     double sum(int vector, int place) {
-        return sums[vector * stride + place] + carries[vector * stride + place];
+        int at = indexOf(vector, place);
+        return sums[at] + carries[at];
+    }
+
+    private int indexOf(int vector, int place) {
+        return BatchProducts.indexOf(place, BatchProducts.heightOfSums(height)) + vector * ROWS;
     }
 }

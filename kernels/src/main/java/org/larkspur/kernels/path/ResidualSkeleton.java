@@ -1,5 +1,6 @@
 package org.larkspur.kernels.path;
 
+import static org.larkspur.kernels.path.BatchProducts.HEIGHT;
 import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.SPECIES;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -35,20 +37,32 @@ final class ResidualSkeleton {
     /** Beneath this the examples hold nothing but their own rounding. */
     private static final double NOISE = 0x1p-48;
 
-    private static final int POINTS_CHECKED_AT_ONCE = 16;
-
     private final int[] nodes;
 
     /** A row for each point, and a column for each curve. */
     private final Matrix curves;
 
-    private final Factor factor;
+    /** The points that are not nodes, and the curves at those. */
+    private final int[] others;
+
+    private final Factor atOthers;
+
+    /** For each curve, minus the heights at its node of the curves in later blocks. */
+    private final Factor atNodes;
 
     private ResidualSkeleton(List<Integer> nodes, List<double[]> curves) {
         this.nodes = nodes.stream().mapToInt(node -> node).toArray();
         this.curves =
                 Cellwise.tabulate(curves.getFirst().length, curves.size(), (point, curve) -> curves.get(curve)[point]);
-        factor = new Factor(this.curves);
+        others = IntStream.range(0, this.curves.rows())
+                .filter(point -> !nodes.contains(point))
+                .toArray();
+        atOthers =
+                new Factor(Cellwise.tabulate(others.length, rank(), (k, curve) -> this.curves.get(others[k], curve)));
+        atNodes = new Factor(Cellwise.tabulate(
+                rank(),
+                rank(),
+                (curve, known) -> known / HEIGHT > curve / HEIGHT ? -this.curves.get(this.nodes[curve], known) : 0));
     }
 
     /**
@@ -116,8 +130,13 @@ final class ResidualSkeleton {
     /** The sums at every point, from those under the coefficients. */
     double[] spread(ProductSums ofCoefficients, int stride) {
         double[] sums = new double[BatchProducts.paddedHeight(curves.rows()) * stride];
-        factor.addProduct(
-                Cellwise.tabulate(rank(), stride, ofCoefficients::sum).values(), stride, 0, curves.rows(), sums);
+        new Factor(curves)
+                .addProduct(
+                        Cellwise.tabulate(rank(), stride, ofCoefficients::sum).values(),
+                        stride,
+                        0,
+                        curves.rows(),
+                        sums);
         return sums;
     }
 
@@ -126,29 +145,38 @@ final class ResidualSkeleton {
         /** For each curve and row. */
         final double[] coefficients = new double[BatchProducts.paddedHeight(rank()) * ROWS];
 
-        private final double[] fitted = new double[POINTS_CHECKED_AT_ONCE * ROWS];
+        private final double[] fitted = new double[HEIGHT * ROWS];
         private final double[] deviation = new double[ROWS];
         private final double[] size = new double[ROWS];
 
         /** Each coefficient's magnitude, times how often it is rounded where the curves are combined. */
         private final double[] rounded = new double[ROWS];
 
-        /** Finds the coefficients, and compares what they give with every row's residual at every point. */
+        /**
+         * Finds the coefficients, and compares what they give with every row's residual at every point but the nodes. There
+         * only the substitution's rounding can part the two, and {@link #rounded} bounds that as it does a comparison's.
+         */
         void to(double[] misses) {
-            for (int curve = rank() - 1; curve >= 0; curve--) {
-                for (int row = 0; row < ROWS; row += 6 * LANES) {
-                    substitute(misses, curve, row);
+            for (int first = (rank() - 1) / HEIGHT * HEIGHT; first >= 0; first -= HEIGHT) {
+                int end = Math.min(rank(), first + HEIGHT);
+                for (int curve = first; curve < end; curve++) {
+                    System.arraycopy(misses, nodes[curve] * ROWS, fitted, (curve - first) * ROWS, ROWS);
+                }
+                atNodes.addProduct(coefficients, ROWS, first, HEIGHT, fitted);
+                for (int curve = end - 1; curve >= first; curve--) {
+                    for (int row = 0; row < ROWS; row += 6 * LANES) {
+                        substitute(curve, end, row);
+                    }
                 }
             }
             for (int row = 0; row < ROWS; row += LANES) {
                 measure(row);
             }
             Arrays.fill(deviation, 0);
-            for (int first = 0; first < curves.rows(); first += POINTS_CHECKED_AT_ONCE) {
-                int points = Math.min(POINTS_CHECKED_AT_ONCE, curves.rows() - first);
-                factor.times(coefficients, first, points, fitted);
-                for (int row = 0; row < ROWS; row += LANES) {
-                    compare(misses, first * ROWS, points * ROWS, row);
+            for (int first = 0; first < others.length; first += HEIGHT) {
+                atOthers.times(coefficients, first, HEIGHT, fitted);
+                for (int row = 0; row < ROWS; row += BatchProducts.WIDTH) {
+                    compare(misses, first, Math.min(others.length, first + HEIGHT), row);
                 }
             }
         }
@@ -159,18 +187,19 @@ final class ResidualSkeleton {
                     && size[row] + rounded[row] / ROUNDINGS <= MOST_COEFFICIENTS;
         }
 
-        private void substitute(double[] misses, int curve, int row) {
+        /** Takes off the curves of its own block, which ends at {@code end}. */
+        private void substitute(int curve, int end, int row) {
             double[] all = coefficients;
             double[] heights = curves.values();
             int first = nodes[curve] * rank();
-            int from = nodes[curve] * ROWS + row;
-            DoubleVector c0 = DoubleVector.fromArray(SPECIES, misses, from);
-            DoubleVector c1 = DoubleVector.fromArray(SPECIES, misses, from + LANES);
-            DoubleVector c2 = DoubleVector.fromArray(SPECIES, misses, from + 2 * LANES);
-            DoubleVector c3 = DoubleVector.fromArray(SPECIES, misses, from + 3 * LANES);
-            DoubleVector c4 = DoubleVector.fromArray(SPECIES, misses, from + 4 * LANES);
-            DoubleVector c5 = DoubleVector.fromArray(SPECIES, misses, from + 5 * LANES);
-            for (int known = rank() - 1; known > curve; known--) {
+            int from = curve % HEIGHT * ROWS + row;
+            DoubleVector c0 = DoubleVector.fromArray(SPECIES, fitted, from);
+            DoubleVector c1 = DoubleVector.fromArray(SPECIES, fitted, from + LANES);
+            DoubleVector c2 = DoubleVector.fromArray(SPECIES, fitted, from + 2 * LANES);
+            DoubleVector c3 = DoubleVector.fromArray(SPECIES, fitted, from + 3 * LANES);
+            DoubleVector c4 = DoubleVector.fromArray(SPECIES, fitted, from + 4 * LANES);
+            DoubleVector c5 = DoubleVector.fromArray(SPECIES, fitted, from + 5 * LANES);
+            for (int known = end - 1; known > curve; known--) {
                 DoubleVector height = DoubleVector.broadcast(SPECIES, -heights[first + known]);
                 int at = known * ROWS + row;
                 c0 = DoubleVector.fromArray(SPECIES, all, at).fma(height, c0);
@@ -200,15 +229,33 @@ final class ResidualSkeleton {
             partialSums.add(sum).add(sum).intoArray(rounded, row);
         }
 
-        private void compare(double[] misses, int from, int cells, int row) {
-            LongVector high = DoubleVector.fromArray(SPECIES, deviation, row).reinterpretAsLongs();
-            for (int at = row; at < cells; at += ROWS) {
-                high = high.max(DoubleVector.fromArray(SPECIES, misses, from + at)
+        private void compare(double[] misses, int first, int end, int row) {
+            LongVector high0 = DoubleVector.fromArray(SPECIES, deviation, row).reinterpretAsLongs();
+            LongVector high1 =
+                    DoubleVector.fromArray(SPECIES, deviation, row + LANES).reinterpretAsLongs();
+            LongVector high2 =
+                    DoubleVector.fromArray(SPECIES, deviation, row + 2 * LANES).reinterpretAsLongs();
+            for (int k = first, at = row; k != end; k++, at += ROWS) {
+                int from = others[k] * ROWS + row;
+                high0 = DoubleVector.fromArray(SPECIES, misses, from)
                         .sub(DoubleVector.fromArray(SPECIES, fitted, at))
                         .abs()
-                        .reinterpretAsLongs());
+                        .reinterpretAsLongs()
+                        .max(high0);
+                high1 = DoubleVector.fromArray(SPECIES, misses, from + LANES)
+                        .sub(DoubleVector.fromArray(SPECIES, fitted, at + LANES))
+                        .abs()
+                        .reinterpretAsLongs()
+                        .max(high1);
+                high2 = DoubleVector.fromArray(SPECIES, misses, from + 2 * LANES)
+                        .sub(DoubleVector.fromArray(SPECIES, fitted, at + 2 * LANES))
+                        .abs()
+                        .reinterpretAsLongs()
+                        .max(high2);
             }
-            high.reinterpretAsDoubles().intoArray(deviation, row);
+            high0.reinterpretAsDoubles().intoArray(deviation, row);
+            high1.reinterpretAsDoubles().intoArray(deviation, row + LANES);
+            high2.reinterpretAsDoubles().intoArray(deviation, row + 2 * LANES);
         }
     }
 }

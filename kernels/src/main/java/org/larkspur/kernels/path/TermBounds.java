@@ -2,6 +2,7 @@ package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.SPECIES;
+import static org.larkspur.kernels.path.PathBatch.ROWS;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -70,10 +71,10 @@ public final class TermBounds {
         }
         for (int vector = 0; vector < watched.length; vector++) {
             if (watched[vector]) {
-                addUpper(batch.design, batch.rows, batch.stride, vector * LANES, most);
+                addUpper(batch.design, batch.rows, vector * LANES, most);
             }
             if (lacking[vector]) {
-                addLower(batch.design, batch.rows, batch.stride, vector * LANES, least);
+                addLower(batch.design, batch.rows, vector * LANES, least);
             }
         }
         if (++batches % BATCHES_BETWEEN_REVIEWS == 0) {
@@ -105,32 +106,32 @@ public final class TermBounds {
     }
 
     /** Two rows at a time, so that no addition waits for the last. */
-    private void addUpper(double[] cells, int rows, int stride, int col, double[] most) {
+    private void addUpper(double[] cells, int rows, int col, double[] most) {
         DoubleVector origin = DoubleVector.fromArray(SPECIES, origins, col);
         DoubleVector even = DoubleVector.fromArray(SPECIES, mostSquares, col);
         DoubleVector odd = DoubleVector.zero(SPECIES);
         int row = 0;
-        for (int at = col; row < rows - 1; row += 2, at += 2 * stride) {
+        for (int at = PathBatch.indexOf(col); row < rows - 1; row += 2, at += 2 * ROWS) {
             DoubleVector first = DoubleVector.fromArray(SPECIES, cells, at)
                     .sub(origin)
                     .mul(DoubleVector.broadcast(SPECIES, most[row]));
-            DoubleVector second = DoubleVector.fromArray(SPECIES, cells, at + stride)
+            DoubleVector second = DoubleVector.fromArray(SPECIES, cells, at + ROWS)
                     .sub(origin)
                     .mul(DoubleVector.broadcast(SPECIES, most[row + 1]));
             even = first.fma(first, even);
             odd = second.fma(second, odd);
         }
-        DoubleVector last = DoubleVector.fromArray(SPECIES, cells, (rows - 1) * stride + col)
+        DoubleVector last = DoubleVector.fromArray(SPECIES, cells, (rows - 1) * ROWS + PathBatch.indexOf(col))
                 .sub(origin)
                 .mul(DoubleVector.broadcast(SPECIES, (rows - row) * most[rows - 1]));
         last.fma(last, even).add(odd).intoArray(mostSquares, col);
     }
 
-    private void addLower(double[] cells, int rows, int stride, int col, double[] least) {
+    private void addLower(double[] cells, int rows, int col, double[] least) {
         DoubleVector origin = DoubleVector.fromArray(SPECIES, origins, col);
         DoubleVector mass = DoubleVector.fromArray(SPECIES, leastMass, col);
         DoubleVector squares = DoubleVector.fromArray(SPECIES, leastSquares, col);
-        for (int row = 0, at = col; row < rows; row++, at += stride) {
+        for (int row = 0, at = PathBatch.indexOf(col); row < rows; row++, at += ROWS) {
             DoubleVector term = DoubleVector.fromArray(SPECIES, cells, at)
                     .sub(origin)
                     .mul(DoubleVector.broadcast(SPECIES, least[row]));

@@ -123,10 +123,11 @@ public final class TermPairs {
         DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
         DoubleVector clearly = DoubleVector.broadcast(SPECIES, CLEARLY);
         DoubleVector found = DoubleVector.fromArray(SPECIES, pairs, at);
+        int top = PathBatch.indexOf(col);
         for (int row = 1; row < batch.rows; row += 2) {
-            DoubleVector first = DoubleVector.fromArray(SPECIES, batch.design, (row - 1) * batch.stride + col)
+            DoubleVector first = DoubleVector.fromArray(SPECIES, batch.design, top + (row - 1) * ROWS)
                     .mul(DoubleVector.broadcast(SPECIES, factors[from + row - 1] * weights[row - 1]));
-            DoubleVector second = DoubleVector.fromArray(SPECIES, batch.design, row * batch.stride + col)
+            DoubleVector second = DoubleVector.fromArray(SPECIES, batch.design, top + row * ROWS)
                     .mul(DoubleVector.broadcast(SPECIES, factors[from + row] * weights[row]));
             found = found.add(zero.blend(
                     one, first.abs().mul(clearly).lt(first.sub(second).abs())));

@@ -85,25 +85,33 @@ public final class ColumnPacker {
         return places[column];
     }
 
-    /** Packs the panel's rows that are listed from {@code from} on. The first goes to {@code at}. */
-    public void pack(RowPanel panel, int[] rows, int from, int count, double[] out, int at, int stride) {
+    /**
+     * Packs the panel's rows that are listed from {@code from} on. The first goes to {@code at}.
+     *
+     * @param targets where each vector of a packed row goes, from the row's start
+     */
+    public void pack(RowPanel panel, int[] rows, int from, int count, double[] out, int[] targets, int at, int stride) {
         for (int i = 0; i < count; i += 2) {
             int next = Math.min(i + 1, count - 1);
-            packTwo(panel, rows[from + i], rows[from + next], out, at + i * stride, at + next * stride);
+            packTwo(panel, rows[from + i], rows[from + next], out, targets, at + i * stride, at + next * stride);
         }
     }
 
     /** Likewise from row-major values, for a packer that takes all their columns in order. */
-    public void pack(double[] values, int from, int count, double[] out, int at, int stride) {
+    public void pack(double[] values, int from, int count, double[] out, int[] targets, int at, int stride) {
+        double[] packed = new double[width()];
         for (int row = 0; row < count; row++) {
-            int first = at + row * stride;
-            System.arraycopy(values, (from + row) * places.length, out, first, places.length);
-            Arrays.fill(out, first + places.length, first + width(), 0);
-            VectorFunctions.standardize(out, first, shifts, scales);
+            System.arraycopy(values, (from + row) * places.length, packed, 0, places.length);
+            for (int place = 0; place < packed.length; place += LANES) {
+                DoubleVector.fromArray(SPECIES, packed, place)
+                        .sub(DoubleVector.fromArray(SPECIES, shifts, place))
+                        .mul(DoubleVector.fromArray(SPECIES, scales, place))
+                        .intoArray(out, at + row * stride + targets[place / LANES]);
+            }
         }
     }
 
-    private void packTwo(RowPanel panel, int row, int otherRow, double[] out, int at, int otherAt) {
+    private void packTwo(RowPanel panel, int row, int otherRow, double[] out, int[] targets, int at, int otherAt) {
         MemorySegment one = panel.window(row, 0);
         MemorySegment other = panel.window(otherRow, 0);
         for (int vector = 0; vector < starts.length; vector++) {
@@ -118,14 +126,14 @@ public final class ColumnPacker {
                     .reinterpretAsDoubles()
                     .sub(shift)
                     .mul(scale)
-                    .intoArray(out, at + place);
+                    .intoArray(out, at + targets[vector]);
             Lanes.load(other, col)
                     .reinterpretAsLongs()
                     .and(mask)
                     .reinterpretAsDoubles()
                     .sub(shift)
                     .mul(scale)
-                    .intoArray(out, otherAt + place);
+                    .intoArray(out, otherAt + targets[vector]);
         }
     }
 }

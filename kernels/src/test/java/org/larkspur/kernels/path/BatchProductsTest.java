@@ -18,8 +18,12 @@ class BatchProductsTest {
 
     @Test
     void aBasisOfAnyRankGivesThePlainProduct() {
-        int width = 2 * BatchProducts.WIDTH;
+        int width = 2 * ROWS + BatchProducts.LANES;
         Matrix design = Cellwise.tabulate(ROWS, width, (_, _) -> random.nextInt(-9, 10));
+        double[] strips = new double[3 * ROWS * ROWS];
+        for (int cell = 0; cell < ROWS * width; cell++) {
+            strips[PathBatch.indexOf(cell % width) + cell / width * ROWS] = design.values()[cell];
+        }
         double[] block = new double[BatchProducts.HEIGHT * BatchProducts.WIDTH];
         for (int rank = 1; rank <= 3 * BatchProducts.WIDTH; rank++) {
             Matrix vectors = Cellwise.tabulate(width, rank, (_, _) -> random.nextInt(-9, 10));
@@ -29,7 +33,7 @@ class BatchProductsTest {
                     IntStream.range(0, width).toArray(),
                     width);
             double[] scores = new double[rank * ROWS];
-            new Basis(shape).times(design.values(), ROWS, block, scores);
+            new Basis(shape).times(strips, ROWS, block, scores);
             assertThat(scores)
                     .containsExactly(Products.times(design, vectors).transpose().values());
         }

@@ -74,7 +74,10 @@ class PathGradientsTest {
         PathBatch batch = new PathBatch(new PathBatch.Points(shape));
         for (int row = 0; row < rows; row++) {
             double[] cells = design.apply(row);
-            System.arraycopy(cells, 0, batch.design(), batch.rows() * shape.stride(), cells.length);
+            for (int place = 0; place < shape.width(); place++) {
+                batch.design(1)[PathBatch.indexOf(place) + batch.rows() * PathBatch.ROWS] =
+                        place < cells.length ? cells[place] : 0;
+            }
             batch.append(new double[] {label.applyAsDouble(row)}, new double[] {1}, new double[1], 0, 1);
             if (batch.rows() == PathBatch.ROWS || row == rows - 1) {
                 assertThat(batch.predict()).isTrue();

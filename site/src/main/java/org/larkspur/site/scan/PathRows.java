@@ -28,8 +28,16 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     /** What it costs to pack a cell and to bound its terms, in the flops of a product. */
     private static final int FLOPS_PER_CELL = 16;
 
-    /** Some columns, which go to the places from {@code first} on. */
-    record Part(WideSide side, ColumnPacker packer, int first) {
+    /**
+     * Some columns, which go to the places from {@code first} on.
+     *
+     * @param targets where each vector of them lies in a batch's first row
+     */
+    record Part(WideSide side, ColumnPacker packer, int first, int[] targets) {
+        Part(WideSide side, ColumnPacker packer, int first) {
+            this(side, packer, first, PathBatch.indicesOfVectors(first, packer.width()));
+        }
+
         int placeOf(int column) {
             return first + packer.placeOf(column);
         }
@@ -173,12 +181,21 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
         }
 
         private void pack(Part part, Tile tile, double[] values, int from, int count) {
-            int stride = shape().stride();
-            int at = batch.rows() * stride + part.first();
+            double[] design = batch.design(count);
+            int at = batch.rows() * PathBatch.ROWS;
             if (part.side() instanceof WideSide.Folded(FoldedView view)) {
-                part.packer().pack(tile.panel(view), tile.panelRows().list(), from, count, batch.design(), at, stride);
+                part.packer()
+                        .pack(
+                                tile.panel(view),
+                                tile.panelRows().list(),
+                                from,
+                                count,
+                                design,
+                                part.targets(),
+                                at,
+                                PathBatch.ROWS);
             } else {
-                part.packer().pack(values, from, count, batch.design(), at, stride);
+                part.packer().pack(values, from, count, design, part.targets(), at, PathBatch.ROWS);
             }
         }
 
