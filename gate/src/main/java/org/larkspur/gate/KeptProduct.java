@@ -1,7 +1,5 @@
 package org.larkspur.gate;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -30,13 +28,13 @@ public final class KeptProduct {
 
     private final AuditedTable whole;
     private final AuditSample auditSample;
-    private final LongFunction<MemorySegment> rows;
+    private final LongFunction<double[]> rows;
     private final ColumnView left;
     private final int[] leftCols;
     private final Probe[] probes;
 
     /** @param rows the cells of the row at a position */
-    public KeptProduct(AuditedTable whole, AuditSample auditSample, LongFunction<MemorySegment> rows, ColumnView left) {
+    public KeptProduct(AuditedTable whole, AuditSample auditSample, LongFunction<double[]> rows, ColumnView left) {
         this.whole = whole;
         this.auditSample = auditSample;
         this.rows = rows;
@@ -147,12 +145,6 @@ public final class KeptProduct {
     }
 
     private void read(long position, double[] into) {
-        MemorySegment.copy(
-                rows.apply(position),
-                ValueLayout.JAVA_DOUBLE,
-                0,
-                into,
-                0,
-                whole.side().ones());
+        System.arraycopy(rows.apply(position), 0, into, 0, whole.side().ones());
     }
 }

@@ -291,8 +291,8 @@ class PassingFaultsTest {
         }
 
         @Override
-        public MemorySegment uncheckedRow(long row) {
-            return sound.uncheckedRow(row);
+        public double[] uncheckedRow(long row, int[] columns) {
+            return sound.uncheckedRow(row, columns);
         }
 
         @Override

@@ -4,6 +4,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import jdk.incubator.vector.DoubleVector;
 
 /**
@@ -31,6 +33,7 @@ public final class RowPanel implements AutoCloseable {
 
     private final int rows;
     private MemorySegment cells = MemorySegment.NULL;
+    private double[] offsets = new double[0];
     private Arena arena;
     private int cols;
     private long strideBytes;
@@ -73,13 +76,54 @@ public final class RowPanel implements AutoCloseable {
         }
     }
 
-    /** Copies some columns of some rows from row-major cells, each row to the place of the same number. */
-    public void copy(MemorySegment source, int[] chosen, int count, int firstCol, int endCol) {
-        long rowBytes = (long) cols * Double.BYTES;
-        long offset = (long) firstCol * Double.BYTES;
-        long bytes = (long) (endCol - firstCol) * Double.BYTES;
+    /**
+     * Copies some columns of some rows from row-major cells, each row to the place of the same number. Each column has its shift
+     * added, or is filled with zeros if it is to be blank, whatever the source holds there.
+     */
+    public void copy(
+            MemorySegment source,
+            int[] chosen,
+            int count,
+            int firstCol,
+            int endCol,
+            double[] shifts,
+            IntPredicate blank) {
+        offsets = offsets.length < cols ? new double[cols] : offsets;
+        for (int col = firstCol; col < endCol; col++) {
+            // Subtracting 0 changes no cell, where adding it would change -0.
+            offsets[col] = blank.test(col) ? Double.NaN : 0 - shifts[col];
+        }
         for (int i = 0; i < count; i++) {
-            MemorySegment.copy(source, chosen[i] * rowBytes + offset, cells, offsetOf(chosen[i]) + offset, bytes);
+            copyShifted(source, chosen[i], firstCol, endCol);
+        }
+    }
+
+    private void copyShifted(MemorySegment source, int row, int firstCol, int endCol) {
+        long from = (long) row * cols * Double.BYTES;
+        long to = offsetOf(row);
+        MemorySegment into = cells;
+        double[] less = offsets;
+        int col = firstCol;
+        for (; col <= endCol - Lanes.LANES; col += Lanes.LANES) {
+            DoubleVector offset = DoubleVector.fromArray(Lanes.SPECIES, less, col);
+            DoubleVector.zero(Lanes.SPECIES)
+                    .blend(Lanes.load(source, from, col).sub(offset), offset.eq(offset))
+                    .intoMemorySegment(into, to + (long) col * Double.BYTES, ByteOrder.LITTLE_ENDIAN);
+        }
+        for (; col < endCol; col++) {
+            set(row, col, Double.isNaN(less[col]) ? 0 : source.get(CELL, from + (long) col * Double.BYTES) - less[col]);
+        }
+    }
+
+    /** Fills these columns with zeros. */
+    public void clear(BitSet columns) {
+        for (int col = columns.nextSetBit(0), end; col >= 0; col = columns.nextSetBit(end)) {
+            end = columns.nextClearBit(col);
+            for (int row = 0; row < rows; row++) {
+                for (int each = col; each < end; each++) {
+                    set(row, each, 0);
+                }
+            }
         }
     }
 

@@ -219,13 +219,18 @@ class KernelAgreementTest {
             int end = random.nextInt(first, cols) + 1;
             double[] source = random.doubles((long) ROWS * cols).toArray();
 
-            panel.copy(MemorySegment.ofArray(source), rows, count, first, end);
+            double[] shifts = random.doubles(cols).toArray();
+            int blank = random.nextInt(cols);
+            source[rows[0] * cols + blank] = Double.NaN;
+
+            panel.copy(MemorySegment.ofArray(source), rows, count, first, end, shifts, col -> col == blank);
 
             for (int row = 0; row < ROWS; row++) {
                 boolean chosen = Arrays.binarySearch(rows, 0, count, row) >= 0;
                 for (int col = 0; col < cols; col++) {
                     boolean copied = chosen && col >= first && col < end;
-                    assertThat(panel.get(row, col)).isEqualTo(copied ? source[row * cols + col] : cells[row][col]);
+                    double cell = col == blank ? 0 : source[row * cols + col] + shifts[col];
+                    assertThat(panel.get(row, col)).isEqualTo(copied ? cell : cells[row][col]);
                 }
             }
         }

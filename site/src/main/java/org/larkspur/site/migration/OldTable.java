@@ -78,7 +78,7 @@ record OldTable(Path cells, Path fingerprints, Schema schema, long rows, boolean
         }
     }
 
-    private static DataInputStream open(Path file) throws IOException {
+    static DataInputStream open(Path file) throws IOException {
         return new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
     }
 }

@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the steps that a store has not yet taken. A new format adds a step to the list. A step only adds files until it
- * writes its format into the list of versions and the history, and must be able to run again after a kill at any point.
+ * Runs the steps that a store has not yet taken. A new format adds a step to the list. A step ends by
+ * writing its format into the list of versions and the history, and must be able to run again after a kill at any point.
  */
 public final class StoreMigration {
     private static final Logger LOG = LoggerFactory.getLogger(StoreMigration.class);
@@ -21,8 +21,9 @@ public final class StoreMigration {
     /** Formats 1 to 3 do not state themselves, and one step takes them all. */
     private static final int UNSTATED = 3;
 
-    private static final List<Step> STEPS =
-            List.of(new Step(4, (settings, sourceDir) -> new TablesIntoArchive(settings, sourceDir).run()));
+    private static final List<Step> STEPS = List.of(
+            new Step(4, (settings, sourceDir) -> new TablesIntoArchive(settings, sourceDir).run()),
+            new Step(5, (settings, _) -> new RowsIntoColumns(settings).run()));
 
     private record Step(int reaches, Action action) {}
 

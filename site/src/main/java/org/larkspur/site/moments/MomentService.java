@@ -1,11 +1,14 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -28,6 +31,7 @@ import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.store.ColumnSets;
 import org.larkspur.site.store.Table;
 
 /**
@@ -129,25 +133,45 @@ public final class MomentService {
             return Optional.empty();
         }
         DatasetName dataset = datasets.iterator().next();
-        RowExpr source = RowExpr.source(dataset, request.table(dataset).cols());
+        Table rows = request.table(dataset);
+        int[] columns = columnsToSquare(left.get(), right.get(), rows.cols());
+        RowExpr all = RowExpr.source(dataset, rows.cols());
+        RowExpr source = columns.length == rows.cols() ? all : all.select(columns);
         var moments = new Fragment.Moments(product.cohort(), source, source, product.weight());
         if (!fits(moments)) {
             return Optional.empty();
         }
-        Table rows = request.table(dataset);
         return table(request, moments)
                 .whole()
                 .filter(AuditedTable::inRange)
-                .map(whole ->
-                        new KeptProduct(whole, auditSample(request, moments, whole), rows::uncheckedRow, left.get()))
+                .map(whole -> new KeptProduct(
+                        whole,
+                        auditSample(request, moments, whole),
+                        row -> rows.uncheckedRow(row, columns),
+                        among(columns, left.get())))
                 .flatMap(kept -> {
                     try {
-                        return kept.times(right.get(), product.factor(), request.rules());
-                    } catch (InternalError pageFault) {
-                        // The disk could not deliver a row of the sample. A pass will mark the table as corrupt.
+                        return kept.times(among(columns, right.get()), product.factor(), request.rules());
+                    } catch (InternalError | IndexOutOfBoundsException damaged) {
+                        // A row of the sample could not be read or decoded. A pass will mark the table as corrupt.
                         return Optional.empty();
                     }
                 });
+    }
+
+    /** All the dataset's, whose table serves every other view of it, unless these views read only a few. */
+    private static int[] columnsToSquare(ColumnView left, ColumnView right, int cols) {
+        BitSet read = ColumnSets.of(left.columns());
+        read.or(ColumnSets.of(right.columns()));
+        return (!read.isEmpty() && ColumnSets.areFew(read, cols) ? read.stream() : IntStream.range(0, cols)).toArray();
+    }
+
+    /** The view, with its columns numbered by their places in that ascending list. */
+    private static ColumnView among(int[] columns, ColumnView view) {
+        int[] places = Arrays.stream(view.columns())
+                .map(col -> col == ColumnView.CONSTANT ? col : Arrays.binarySearch(columns, col))
+                .toArray();
+        return new ColumnView(view.dataset(), places, view.shifts(), view.scales(), view.exact(), view.rescaled());
     }
 
     private boolean fits(Fragment.Moments moments) {

@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,13 +43,12 @@ public final class BlockWorker implements AutoCloseable {
         long start = System.nanoTime();
         ScanTask any = slots.getFirst().task();
         List<ScanTask.Slot> active = open(slots);
-        cache.startUncheckedBlock(block);
+        cache.startBlock(block, any.columnsLastRead);
         try {
             if (!active.equals(arranged)) {
                 arrange(active);
             }
             long flops = sweepTiles((long) block * Table.BLOCK_ROWS, any.cohort.rows());
-            cache.checkBlock();
             meter.swept(any.blocks(), showsRate ? flops : 0, System.nanoTime() - start - cache.copyNanos());
 
         } catch (RuntimeException | Error e) {
@@ -56,7 +56,8 @@ public final class BlockWorker implements AutoCloseable {
             forgetConsumers();
         }
         long reading = cache.copyNanos();
-        cache.endBlock(meter);
+        Map<Table, BitSet> read = cache.endBlock(meter);
+        slots.forEach(slot -> slot.task().columnsLastRead = read);
         return reading;
     }
 

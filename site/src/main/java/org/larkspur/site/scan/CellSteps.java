@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
@@ -36,15 +35,17 @@ final class CellSteps {
     /** A constant column is a one, times its scale. */
     private static Step gatherRows(Table table, ColumnView view, double[] out) {
         int[] columns = view.columns();
-        RowFormula.Runs runs = RowFormula.Runs.of(Arrays.stream(columns).map(col -> Math.max(col, 0)));
+        int readAnyway = Math.max(0, Arrays.stream(columns).max().orElseThrow());
+        RowFormula.Runs runs =
+                RowFormula.Runs.of(Arrays.stream(columns).map(col -> col == ColumnView.CONSTANT ? readAnyway : col));
         int[] constants = IntStream.range(0, columns.length)
                 .filter(j -> columns[j] == ColumnView.CONSTANT)
                 .toArray();
         return tile -> {
-            MemorySegment block = tile.cells(table);
+            TileRows cells = tile.cells(table);
             for (int i = 0; i < tile.count(); i++) {
                 int at = i * columns.length;
-                DerivedTable.read(block, (long) tile.panelRows().list()[i] * table.cols(), runs, out, at);
+                cells.copyRow(tile.panelRows().list()[i], runs, out, at);
                 for (int j : constants) {
                     out[at + j] = 1;
                 }

@@ -51,7 +51,7 @@ final class DerivedPanel implements AutoCloseable {
         int cols = table.cols();
         for (int from = 0; from < count; from += table.rowsAtOnce()) {
             int rows = Math.min(table.rowsAtOnce(), count - from);
-            double[] values = reader.rows(cache::cells, missing, from, rows);
+            double[] values = reader.rows(cache::rows, missing, from, rows);
             inSafeRange &= VectorFunctions.allZeroOrWithin(values, rows * cols, SafeRange.SMALLEST, SafeRange.LARGEST);
             for (int row = 0; row < rows; row++) {
                 panel.copyRow(values, row * cols, missing[from + row]);

@@ -1,8 +1,5 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,9 +17,6 @@ import org.larkspur.site.store.Table;
  * once, for all the consumers that need them ({@code journal/0241}).
  */
 public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) implements PanelSource {
-    private static final ValueLayout.OfDouble CELL =
-            ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
     /** What a cell of element-wise work costs, in the flops of a stacked product. */
     private static final int FLOPS_PER_CELL = 3;
 
@@ -79,7 +73,7 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
          *
          * @param rows from index {@code from} on, the rows' positions in the tile
          */
-        double[] rows(Function<Table, MemorySegment> blocks, int[] rows, int from, int count) {
+        double[] rows(Function<Table, TileRows> stored, int[] rows, int from, int count) {
             for (int i = 0; i < code.length; i++) {
                 double[] out = registers[i];
                 switch (code[i]) {
@@ -102,10 +96,9 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                                 count * step.cols());
                     case Instruction.Join step -> join(step, count, out);
                     case Instruction.Read step -> {
-                        MemorySegment block = blocks.apply(sources[i]);
+                        TileRows cells = stored.apply(sources[i]);
                         for (int row = 0; row < count; row++) {
-                            long firstCell = (long) rows[from + row] * sources[i].cols();
-                            read(block, firstCell, step.columns(), out, row * step.cols());
+                            cells.copyRow(rows[from + row], step.columns(), out, row * step.cols());
                         }
                     }
                 }
@@ -124,20 +117,6 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                         System.arraycopy(in, row * places.length + starts[run], out, to, starts[run + 1] - starts[run]);
                     }
                 }
-            }
-        }
-    }
-
-    /** Copies some columns of the row that starts at a cell of the block. */
-    static void read(MemorySegment block, long firstCell, RowFormula.Runs runs, double[] out, int at) {
-        int[] starts = runs.starts();
-        for (int run = 0; run + 1 < starts.length; run++) {
-            long from = (firstCell + runs.columns()[starts[run]]) * Double.BYTES;
-            int length = starts[run + 1] - starts[run];
-            if (length == 1) {
-                out[at + starts[run]] = block.get(CELL, from);
-            } else {
-                MemorySegment.copy(block, CELL, from, out, at + starts[run], length);
             }
         }
     }

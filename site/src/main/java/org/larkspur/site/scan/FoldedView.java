@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -10,6 +11,7 @@ import org.larkspur.gate.PanelColumns;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.RowPanel;
+import org.larkspur.site.store.ColumnSets;
 import org.larkspur.site.store.Table;
 
 /**
@@ -19,6 +21,7 @@ import org.larkspur.site.store.Table;
  * its rounding error grows with the shift and not with what is left. The column's statistics only tell where that is likely
  * to be harmless. What decides is the check of each score ({@link FoldedProduct}), which falls back on the script's own order.
  *
+ * @param needed the source's columns that it reads
  * @param isShifted whether any of the panel's cells differs from the view's by more than its scale
  * @param asWritten the same columns, for that fallback
  */
@@ -26,6 +29,7 @@ record FoldedView(
         PanelSource source,
         ColumnView view,
         PanelColumns columns,
+        BitSet needed,
         int firstCol,
         int endCol,
         boolean isShifted,
@@ -113,6 +117,14 @@ record FoldedView(
         PanelColumns columns = new PanelColumns(
                 view.columns(), view.scales(), shifts, rawShifts, dense.build().toArray());
         boolean shifted = Arrays.stream(shifts).anyMatch(shift -> shift != 0);
-        return new FoldedView(source, view, columns, firstCol, Math.max(endCol, firstCol + 1), shifted, asWritten);
+        return new FoldedView(
+                source,
+                view,
+                columns,
+                ColumnSets.of(view.columns()),
+                firstCol,
+                Math.max(endCol, firstCol + 1),
+                shifted,
+                asWritten);
     }
 }

@@ -1,7 +1,5 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -142,14 +140,12 @@ sealed interface Operand {
 
         @Override
         public double times(Tile tile, int i, double[] weights) {
-            MemorySegment block = tile.cells(table);
-            long first = (long) tile.panelRows().list()[i] * table.cols();
+            TileRows cells = tile.cells(table);
+            int row = tile.panelRows().list()[i];
             double score = 0;
             for (int column = 0; column < weights.length; column++) {
                 int col = view.columns()[column];
-                double cell = col == ColumnView.CONSTANT
-                        ? 1
-                        : block.getAtIndex(ValueLayout.JAVA_DOUBLE_UNALIGNED, first + col) - view.shifts()[column];
+                double cell = col == ColumnView.CONSTANT ? 1 : cells.get(row, col) - view.shifts()[column];
                 score += cell * view.scales()[column] * weights[column];
             }
             return score;

@@ -2,7 +2,9 @@ package org.larkspur.site.scan;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.kernels.scan.Lanes;
@@ -22,7 +24,7 @@ final class PanelLayout {
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(PanelLayout::new);
 
     private final double[] rawShifts;
-    private final int[] changed;
+    private final boolean changesNothing;
     private final ColumnStatistics[] statistics;
 
     private PanelLayout(Table table) {
@@ -32,9 +34,7 @@ final class PanelLayout {
         for (int col = 0; col < statistics.length; col++) {
             rawShifts[col] = wantsPivot(statistics[col]) ? -pivotOf(statistics[col]) : 0;
         }
-        changed = IntStream.range(0, statistics.length)
-                .filter(col -> blanked(col) || rawShifts[col] != 0)
-                .toArray();
+        changesNothing = IntStream.range(0, statistics.length).noneMatch(col -> blanked(col) || rawShifts[col] != 0);
     }
 
     static PanelLayout of(Table table) {
@@ -55,7 +55,7 @@ final class PanelLayout {
     }
 
     boolean changesNothing() {
-        return changed.length == 0;
+        return changesNothing;
     }
 
     boolean blanked(int col) {
@@ -71,12 +71,8 @@ final class PanelLayout {
         return rawShifts;
     }
 
-    /** Changes cells that have just been copied. */
-    void apply(RowPanel panel, int[] rows, int count, int firstCol, int endCol) {
-        for (int col : changed) {
-            for (int i = 0; i < count && col >= firstCol && col < endCol; i++) {
-                panel.set(rows[i], col, blanked(col) ? 0 : panel.get(rows[i], col) + rawShifts[col]);
-            }
-        }
+    /** Copies a range of columns of some rows to a panel. The columns that were not read are blanked too. */
+    void copy(MemorySegment cells, BitSet unread, RowPanel panel, int[] rows, int count, int firstCol, int endCol) {
+        panel.copy(cells, rows, count, firstCol, endCol, rawShifts, col -> blanked(col) || unread.get(col));
     }
 }

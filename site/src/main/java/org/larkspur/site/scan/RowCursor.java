@@ -1,6 +1,8 @@
 package org.larkspur.site.scan;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.larkspur.algebra.fragment.Refusal;
@@ -22,6 +24,7 @@ public final class RowCursor implements RowStream {
     private final TileCache cache;
     private final Tile tile;
     private final long end;
+    private Map<Table, BitSet> columnsLastRead = Map.of();
     private long next;
 
     public RowCursor(
@@ -52,9 +55,9 @@ public final class RowCursor implements RowStream {
         int count = (int) Math.min(end - next, Tile.ROWS - inBlock % Tile.ROWS);
         if (inBlock == 0) {
 
-            cache.endBlock(meter);
+            columnsLastRead = cache.endBlock(meter);
         }
-        cache.startBlock((int) (next / Table.BLOCK_ROWS));
+        cache.startBlock((int) (next / Table.BLOCK_ROWS), columnsLastRead);
         cache.startTile(inBlock, count);
         tile.selectAll();
         frame.run(tile);

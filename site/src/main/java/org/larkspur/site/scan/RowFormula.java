@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.scan.Lanes;
 import org.larkspur.kernels.scan.VectorFunctions;
+import org.larkspur.site.store.ColumnSets;
 
 /**
  * A wide expression of a row's own cells and of constants, such as an imputed and winsorised dataset, as a few
@@ -63,11 +65,12 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
     }
 
     /** @param starts the index at which each run of neighbouring columns starts, and then their number */
-    record Runs(int[] columns, int[] starts) {
+    record Runs(int[] columns, BitSet set, int[] starts) {
         static Runs of(IntStream chosen) {
             int[] columns = chosen.toArray();
             return new Runs(
                     columns,
+                    ColumnSets.of(columns),
                     IntStream.rangeClosed(0, columns.length)
                             .filter(j -> j == 0 || j == columns.length || columns[j] != columns[j - 1] + 1)
                             .toArray());

@@ -40,9 +40,9 @@ public final class ScanMeter {
         }
     }
 
-    synchronized void read(long blockBytes, long copyNanos) {
-        bytes += blockBytes;
-        copying.add((double) blockBytes, (double) copyNanos);
+    synchronized void read(long storedBytes, long cells, long copyNanos) {
+        bytes += storedBytes;
+        copying.add((double) cells * Double.BYTES, (double) copyNanos);
     }
 
     synchronized void swept(int blocksInPass, long flops, long nanos) {
@@ -60,6 +60,7 @@ public final class ScanMeter {
         return passes;
     }
 
+    /** Of cells as doubles, however they are stored. */
     public synchronized double bytesPerSecond() {
         return copying.perSecond();
     }

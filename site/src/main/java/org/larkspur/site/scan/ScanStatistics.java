@@ -34,7 +34,7 @@ final class ScanStatistics {
      * @param stored whether they were seen through a {@link PanelLayout}. A derived copy of a dataset has the same lineage,
      *     but no pivots and no blanks.
      */
-    record Side(CohortName cohort, Lineage columns, boolean stored, int cols, Rules rules) {}
+    record Side(CohortName cohort, Lineage columns, boolean stored, BitSet surveyed, Rules rules) {}
 
     /** The products of one shape that an attempt asks for, iteration after iteration. */
     record RepeatedProduct(AttemptId attempt, CohortName cohort, int wideCols, int narrowCols, boolean released) {}

@@ -1,10 +1,13 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.site.memory.CohortName;
+import org.larkspur.site.store.Table;
 
 /** One consumer's pass. The counts of blocks and the slots' occupancy are guarded by the scan's lock. */
 public final class ScanTask {
@@ -20,6 +23,9 @@ public final class ScanTask {
     final Optional<DerivedTable> derivedTable;
 
     public final CompletableFuture<PassResult> done = new CompletableFuture<>();
+
+    /** What it and the tasks that shared its latest block asked for. Only reading ahead depends on it. */
+    volatile Map<Table, BitSet> columnsLastRead = Map.of();
 
     private final ScanConsumer consumer;
     private final Slot[] slots;

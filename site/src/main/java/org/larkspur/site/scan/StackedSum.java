@@ -227,11 +227,13 @@ final class StackedSum implements Summation {
         }
 
         private void joinStack(TileSchedule schedule, FoldedView view) {
-            PanelSource source = view.source();
             if (seen != null) {
-                // The side's evidence will serve other jobs, so it is of all the source's columns.
-                schedule.add(tile ->
-                        seen.add(tile.panel(source), tile.panelRows().list(), tile.count(), tile.ranges(source)));
+                SurveyedColumns surveyed = SurveyedColumns.of(view);
+                schedule.add(tile -> seen.add(
+                        tile.panel(surveyed.source(), surveyed.columns()),
+                        tile.panelRows().list(),
+                        tile.count(),
+                        tile.ranges(surveyed)));
             }
             for (int k = 0; k < partials.length; k++) {
                 StackedEvidence total = totals[k];

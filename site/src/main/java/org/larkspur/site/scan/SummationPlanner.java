@@ -26,7 +26,7 @@ final class SummationPlanner {
     private final ScanStatistics statistics;
     private final Map<RowExpr, ColumnView> views;
     private final Splitter splitter;
-    private final Map<PanelSource, SideSurvey> surveys = new HashMap<>();
+    private final Map<SurveyedColumns, SideSurvey> surveys = new HashMap<>();
 
     /** @param views the views among the fragments' nodes */
     SummationPlanner(Request request, CohortName cohort, ScanStatistics statistics, Map<RowExpr, ColumnView> views) {
@@ -120,13 +120,14 @@ final class SummationPlanner {
     private List<Summation> stacked(WideSide wide, Operand narrow, CellLayout layout) {
         SideSurvey survey = wide instanceof WideSide.Folded(FoldedView view)
                 ? surveys.computeIfAbsent(
-                        view.source(),
-                        source -> new SideSurvey(request.rules(), source.cols(), statistics, nameOf(source)))
+                        SurveyedColumns.of(view),
+                        surveyed -> new SideSurvey(request.rules(), wide.panelCols(), statistics, nameOf(surveyed)))
                 : new SideSurvey(request.rules(), wide.panelCols(), statistics, Optional.empty());
         return new StackedSum(request, cohort, statistics, wide, survey, narrow, layout).withWatch();
     }
 
-    private Optional<ScanStatistics.Side> nameOf(PanelSource source) {
+    private Optional<ScanStatistics.Side> nameOf(SurveyedColumns surveyed) {
+        PanelSource source = surveyed.source();
         Optional<Lineage> columns = switch (source) {
             case PanelSource.Stored(Table table) ->
                 Optional.of(
@@ -135,6 +136,6 @@ final class SummationPlanner {
                 Optional.of(table.formula()).filter(RowFormula::isRepeatable).map(RowFormula::lineage);
         };
         return columns.map(lineage -> new ScanStatistics.Side(
-                cohort, lineage, source instanceof PanelSource.Stored, source.cols(), request.rules()));
+                cohort, lineage, source instanceof PanelSource.Stored, surveyed.columns(), request.rules()));
     }
 }

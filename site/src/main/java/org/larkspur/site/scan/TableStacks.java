@@ -2,6 +2,7 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.kernels.scan.ColumnProducts;
@@ -18,12 +19,15 @@ final class TableStacks {
     private final List<VectorStack> shiftedSums = new ArrayList<>();
     private final long[] wanted = new long[Tile.WORDS];
 
+    private final BitSet columns = new BitSet();
     private VectorStack[] all;
-    private int firstCol;
-    private int endCol;
 
     TableStacks(PanelSource source) {
         this.source = source;
+    }
+
+    void need(BitSet more) {
+        columns.or(more);
     }
 
     VectorStack products(Tile tile) {
@@ -49,35 +53,25 @@ final class TableStacks {
     /** Every cohort's tile has its rows by now. */
     void multiply(TileCache cache) {
         if (all == null) {
-            arrange();
+            all = Stream.of(products, sums, shiftedSums).flatMap(List::stream).toArray(VectorStack[]::new);
         }
         Arrays.fill(wanted, 0);
         for (VectorStack stack : all) {
             stack.rows().addTo(wanted);
         }
-        RowPanel panel = cache.panel(source, wanted, firstCol, endCol);
+        RowPanel panel = cache.panel(source, wanted, columns);
         for (VectorStack stack : products) {
             RowProducts.multiply(panel, stack);
         }
     }
 
     void accumulate(TileCache cache) {
-        RowPanel panel = cache.panel(source, wanted, firstCol, endCol);
+        RowPanel panel = cache.panel(source, wanted, columns);
         for (VectorStack stack : sums) {
             ColumnProducts.accumulate(panel, stack);
         }
         for (VectorStack stack : shiftedSums) {
             ShiftedProducts.accumulate(panel, stack);
-        }
-    }
-
-    private void arrange() {
-
-        all = Stream.of(products, sums, shiftedSums).flatMap(List::stream).toArray(VectorStack[]::new);
-        firstCol = source.cols();
-        for (VectorStack stack : all) {
-            firstCol = Math.min(firstCol, stack.firstCol());
-            endCol = Math.max(endCol, Math.min(stack.endCol(), source.cols()));
         }
     }
 }

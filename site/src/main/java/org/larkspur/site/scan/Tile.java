@@ -1,8 +1,6 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.larkspur.kernels.scan.ColumnRanges;
@@ -21,18 +19,15 @@ public final class Tile {
 
     static final int WORDS = ROWS / Long.SIZE;
 
-    private static final ValueLayout.OfDouble CELL =
-            ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
     private final TileCache cache;
     private final PanelRows members = new PanelRows(ROWS);
     private final int[] rows = new int[ROWS];
     private final double[] column = new double[ROWS];
-    private final Map<PanelSource, ColumnRanges> ranges = new HashMap<>();
+    private final Map<SurveyedColumns, ColumnRanges> ranges = new HashMap<>();
     private int count;
     private int earlier;
     private boolean listed;
-    private MemorySegment columnBlock;
+    private Table columnTable;
     private int columnIndex;
 
     Tile(TileCache cache) {
@@ -55,7 +50,7 @@ public final class Tile {
         earlier = before;
         listed = false;
         ranges.clear();
-        columnBlock = null;
+        columnTable = null;
     }
 
     public int block() {
@@ -80,20 +75,15 @@ public final class Tile {
     }
 
     /** All this stretch of a table that has the cohort's keys, in which the tile's rows are at {@link #panelRows}. */
-    MemorySegment cells(Table table) {
-        return cache.cells(table);
+    TileRows cells(Table table) {
+        return cache.rows(table);
     }
 
     /** One column's cells on these rows, until another is asked for. The consumers of a cohort often have one label. */
     double[] column(Table table, int col) {
-        MemorySegment block = cells(table);
-        if (block != columnBlock || col != columnIndex) {
-            int[] at = members.list();
-            int cols = table.cols();
-            for (int i = 0; i < count; i++) {
-                column[i] = block.getAtIndex(CELL, (long) at[i] * cols + col);
-            }
-            columnBlock = block;
+        if (table != columnTable || col != columnIndex) {
+            cells(table).copyColumn(col, members.list(), count, column);
+            columnTable = table;
             columnIndex = col;
         }
         return column;
@@ -108,14 +98,18 @@ public final class Tile {
         return earlier;
     }
 
-    /** All the source's columns, a stored table's as {@link PanelLayout} has them, at {@link #panelRows}. */
-    RowPanel panel(PanelSource source) {
-        return cache.panel(source, members.bits(), 0, source.cols());
+    /** Those of the source's columns, a stored table's as {@link PanelLayout} has them, at {@link #panelRows}. */
+    RowPanel panel(PanelSource source, BitSet columns) {
+        return cache.panel(source, members.bits(), columns);
     }
 
-    /** Likewise, but with only the columns that the view needs. */
+    /** Likewise for the columns that the view needs. */
     RowPanel panel(FoldedView view) {
-        return cache.panel(view.source(), members.bits(), view.firstCol(), view.endCol());
+        return panel(view.source(), view.needed());
+    }
+
+    RowPanel panel(DerivedTable table) {
+        return cache.derived(table).panel(cache, members.bits());
     }
 
     /** True only if all the table's cells on these rows are in the safe range. */
@@ -125,9 +119,10 @@ public final class Tile {
         return derived.inSafeRange();
     }
 
-    /** The ranges of all the source's columns on these rows, found once for the consumers that all start together. */
-    ColumnRanges ranges(PanelSource source) {
-        return ranges.computeIfAbsent(source, _ -> ColumnRanges.of(panel(source), members.list(), count));
+    /** The ranges of those columns on these rows, found once for the consumers that all start together. */
+    ColumnRanges ranges(SurveyedColumns surveyed) {
+        return ranges.computeIfAbsent(
+                surveyed, _ -> ColumnRanges.of(panel(surveyed.source(), surveyed.columns()), members.list(), count));
     }
 
     /** The same object for every tile. */

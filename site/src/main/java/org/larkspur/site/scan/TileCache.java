@@ -1,16 +1,15 @@
 package org.larkspur.site.scan;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowNoise;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.site.store.BlockReader;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.Table;
 
@@ -19,61 +18,20 @@ final class TileCache implements AutoCloseable {
     /** A job and two perturbed runs may each have a table, and one is for a fallback. */
     static final int DERIVED_PANELS = 4;
 
-    /** Asking for more columns means copying the tile again, so the range grows in steps. */
-    private static final int COLUMN_STEP = 40;
-
     private final DiskWatch disks;
-    private final List<Slot> slots = new ArrayList<>();
+    private final List<TileRows> slots = new ArrayList<>();
     /** The most recently used first. */
     private final List<DerivedPanel> derived = new ArrayList<>(
             Stream.generate(DerivedPanel::new).limit(DERIVED_PANELS).toList());
 
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
-    private final int[] missing = new int[Tile.ROWS];
     private final PanelRows firstRows = new PanelRows(Tile.ROWS);
     private final RowNoise noise = new RowNoise();
-    private boolean checksLater;
+    private Map<Table, BitSet> expected = Map.of();
     private int inUse;
     private int block;
     private int first;
     private int length;
-
-    private long copyNanos;
-
-    /** For tables of one width, so that it is never larger than they need. */
-    private static final class Slot {
-        final int cols;
-        final RowPanel panel = new RowPanel(Tile.ROWS);
-        final long[] loaded = new long[Tile.WORDS];
-        final BlockBuffer buffer = new BlockBuffer();
-        Table table;
-        BlockReader reader;
-        /** The tile's rows, or null until they are wanted. */
-        MemorySegment cells;
-        /** Whether those were read straight into the panel. */
-        boolean inPanel;
-
-        PanelLayout layout;
-
-        /** The columns that are copied: all that anyone has asked for in this block. */
-        int firstCol;
-
-        int endCol;
-
-        Slot(int cols) {
-            this.cols = cols;
-        }
-
-        PanelLayout layout() {
-            layout = layout == null ? PanelLayout.of(table) : layout;
-            return layout;
-        }
-
-        void close() {
-            panel.close();
-            buffer.close();
-        }
-    }
 
     TileCache(DiskWatch disks) {
         this.disks = disks;
@@ -83,8 +41,8 @@ final class TileCache implements AutoCloseable {
     void fit(BufferNeeds needed, long limit) {
         long spare = limit - needed.bytes();
         List<Integer> widths = new ArrayList<>(needed.widths());
-        for (Iterator<Slot> each = slots.iterator(); each.hasNext(); ) {
-            Slot slot = each.next();
+        for (Iterator<TileRows> each = slots.iterator(); each.hasNext(); ) {
+            TileRows slot = each.next();
             if (!widths.remove((Integer) slot.cols)) {
                 spare = keepOrFree(BufferNeeds.blockBytes(slot.cols) + slot.panel.bytes(), spare, () -> {
                     slot.close();
@@ -119,25 +77,10 @@ final class TileCache implements AutoCloseable {
                 + scratch.bytes();
     }
 
-    /** Its rows have passed their checksum before any is shown. */
-    void startBlock(int index) {
+    /** @param columns of each table, those that the blocks after this one will probably be asked for */
+    void startBlock(int index, Map<Table, BitSet> columns) {
         block = index;
-        checksLater = false;
-    }
-
-    /** Each tile is copied only when its turn comes. Nothing that comes of them holds until {@link #checkBlock} returns. */
-    void startUncheckedBlock(int index) {
-        block = index;
-        checksLater = true;
-    }
-
-    /** @throws java.io.UncheckedIOException if any table's block is corrupt */
-    void checkBlock() {
-        long start = System.nanoTime();
-        try (var _ = disks.begin()) {
-            slots.subList(0, inUse).forEach(slot -> slot.reader.check());
-        }
-        copyNanos += System.nanoTime() - start;
+        expected = columns;
     }
 
     void startTile(int firstRow, int rows) {
@@ -145,30 +88,30 @@ final class TileCache implements AutoCloseable {
         length = rows;
         derived.forEach(DerivedPanel::clear);
         for (int i = 0; i < inUse; i++) {
-            Arrays.fill(slots.get(i).loaded, 0);
-            slots.get(i).cells = null;
+            slots.get(i).startTile(firstRow, rows);
         }
     }
 
-    /** Lets go of the block, and reports what was read of it. */
-    void endBlock(ScanMeter meter) {
+    /** Lets go of the block, reports what was read of it, and returns the columns of each table that were asked for. */
+    Map<Table, BitSet> endBlock(ScanMeter meter) {
         long bytes = 0;
-        for (Slot slot : slots.subList(0, inUse)) {
-            bytes += slot.reader.bytes();
-            slot.reader = null;
-            slot.table = null;
-            slot.cells = null;
-            slot.layout = null;
+        long cells = 0;
+        Map<Table, BitSet> wanted = new HashMap<>();
+        for (TileRows slot : slots.subList(0, inUse)) {
+            bytes += slot.bytesRead();
+            cells += slot.cellsRead();
+            wanted.put(slot.table(), slot.columnsWanted());
+            slot.endBlock();
         }
         derived.forEach(DerivedPanel::letGo);
-        meter.read(bytes, copyNanos);
-
+        meter.read(bytes, cells, copyNanos());
         inUse = 0;
-        copyNanos = 0;
+        expected = Map.of();
+        return wanted;
     }
 
     long copyNanos() {
-        return copyNanos;
+        return slots.subList(0, inUse).stream().mapToLong(TileRows::nanos).sum();
     }
 
     int block() {
@@ -198,14 +141,10 @@ final class TileCache implements AutoCloseable {
         return firstRows;
     }
 
-    MemorySegment cells(Table table) {
-        return slotOf(table).cells;
-    }
-
     /** With at least some columns of the rows whose bits are set. It lasts until another source is asked for. */
-    RowPanel panel(PanelSource source, long[] members, int firstCol, int endCol) {
+    RowPanel panel(PanelSource source, long[] members, BitSet columns) {
         return switch (source) {
-            case PanelSource.Stored(Table table) -> panel(table, members, firstCol, endCol);
+            case PanelSource.Stored(Table table) -> rows(table).panel(columns, members);
             case DerivedTable table -> derived(table).panel(this, members);
         };
     }
@@ -237,62 +176,18 @@ final class TileCache implements AutoCloseable {
         return count;
     }
 
-    /** The cells of the columns that are not asked for are finite. */
-    private RowPanel panel(Table table, long[] members, int firstCol, int endCol) {
-        Slot slot = slotOf(table);
-        if (slot.inPanel) {
-            return slot.panel;
-        }
-        slot.panel.reshape(table.cols());
-        if (firstCol < slot.firstCol || endCol > slot.endCol) {
-            slot.firstCol = Math.min(slot.firstCol, firstCol - firstCol % COLUMN_STEP);
-            slot.endCol =
-                    Math.max(slot.endCol, Math.min(table.cols(), Math.ceilDiv(endCol, COLUMN_STEP) * COLUMN_STEP));
-            Arrays.fill(slot.loaded, 0);
-        }
-        int count = claim(members, slot.loaded, missing);
-        if (count > 0) {
-            load(slot, count);
-        }
-        return slot.panel;
-    }
-
     /** It may be used again. */
     @Override
     public void close() {
-        slots.forEach(Slot::close);
+        slots.forEach(TileRows::close);
         slots.clear();
         derived.forEach(DerivedPanel::close);
         scratch.close();
     }
 
-    private void load(Slot slot, int count) {
-        long start = System.nanoTime();
-        slot.panel.copy(slot.cells, missing, count, slot.firstCol, slot.endCol);
-        slot.layout().apply(slot.panel, missing, count, slot.firstCol, slot.endCol);
-
-        copyNanos += System.nanoTime() - start;
-    }
-
-    /** With the tile's rows. */
-    private Slot slotOf(Table table) {
-        Slot slot = opened(table);
-        if (slot.cells == null) {
-            MemorySegment room = slot.panel.roomForRowsOf(slot.cols);
-            room = room.byteSize() > 0 && slot.layout().changesNothing() ? room : MemorySegment.NULL;
-            long start = System.nanoTime();
-            try (var _ = disks.begin()) {
-                slot.cells = slot.reader.rows(first, length, room);
-            }
-            copyNanos += System.nanoTime() - start;
-            slot.inPanel = room.byteSize() > 0 && slot.cells.isNative() && slot.cells.address() == room.address();
-        }
-        return slot;
-    }
-
-    private Slot opened(Table table) {
+    TileRows rows(Table table) {
         for (int i = 0; i < inUse; i++) {
-            if (slots.get(i).table == table) {
+            if (slots.get(i).table() == table) {
                 return slots.get(i);
             }
         }
@@ -300,19 +195,10 @@ final class TileCache implements AutoCloseable {
         while (free < slots.size() && slots.get(free).cols != table.cols()) {
             free++;
         }
-        Slot slot = free < slots.size() ? slots.remove(free) : new Slot(table.cols());
+        TileRows slot = free < slots.size() ? slots.remove(free) : new TileRows(table.cols(), disks);
         slots.add(inUse, slot);
-        long start = System.nanoTime();
-        try (var _ = disks.begin()) {
-            slot.reader = checksLater
-                    ? table.open(block, slot.buffer)
-                    : new BlockReader.Checked(table.read(block, slot.buffer), table.cols());
-        }
-        copyNanos += System.nanoTime() - start;
-        slot.table = table;
-        slot.firstCol = table.cols();
-        slot.endCol = 0;
-        Arrays.fill(slot.loaded, 0);
+        slot.startBlock(table, block, expected.getOrDefault(table, new BitSet()));
+        slot.startTile(first, length);
         inUse++;
         return slot;
     }

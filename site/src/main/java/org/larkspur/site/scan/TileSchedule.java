@@ -59,6 +59,8 @@ public final class TileSchedule {
     }
 
     private TableStacks stacksOn(FoldedView view) {
-        return stacks.computeIfAbsent(view.source(), TableStacks::new);
+        TableStacks onSource = stacks.computeIfAbsent(view.source(), TableStacks::new);
+        onSource.need(view.needed());
+        return onSource;
     }
 }

@@ -2,6 +2,7 @@ package org.larkspur.site.store;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 
 /** One reader's room for a private copy of a block. It takes no memory until a table needs it. */
 public final class BlockBuffer implements AutoCloseable {
@@ -10,6 +11,7 @@ public final class BlockBuffer implements AutoCloseable {
 
     private Arena arena;
     private MemorySegment room = MemorySegment.NULL;
+    private Decoding decoding;
 
     /** The copy lasts until the next is made. */
     public MemorySegment copyOf(MemorySegment cells) {
@@ -24,7 +26,7 @@ public final class BlockBuffer implements AutoCloseable {
     MemorySegment pagesFor(long bytes) {
         long whole = inWholePages(bytes);
         if (room.byteSize() < whole) {
-            close();
+            free();
             arena = Arena.ofShared();
             room = arena.allocate(whole, PAGE);
         }
@@ -39,6 +41,18 @@ public final class BlockBuffer implements AutoCloseable {
         return Math.ceilDiv(bytes, PAGE) * PAGE;
     }
 
+    /** The numbers of the pages that those bytes lie in. */
+    static BitSet pagesOf(long from, long length) {
+        BitSet pages = new BitSet();
+        pages.set((int) (from / PAGE), (int) Math.ceilDiv(from + length, PAGE));
+        return pages;
+    }
+
+    Decoding decoding() {
+        decoding = decoding == null ? new Decoding() : decoding;
+        return decoding;
+    }
+
     /** Each takes the other's memory, with what is in it. */
     void swap(BlockBuffer other) {
         Arena ownArena = arena;
@@ -51,6 +65,14 @@ public final class BlockBuffer implements AutoCloseable {
 
     @Override
     public void close() {
+        free();
+        if (decoding != null) {
+            decoding.close();
+            decoding = null;
+        }
+    }
+
+    private void free() {
         if (arena != null) {
             arena.close();
             arena = null;

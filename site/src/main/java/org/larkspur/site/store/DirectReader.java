@@ -1,78 +1,56 @@
 package org.larkspur.site.store;
 
-import com.sun.nio.file.ExtendedOpenOption;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.BitSet;
 
 /**
- * Copies a table's blocks off the disk without the page cache, whose paging costs as much as a scan's arithmetic
- * ({@code journal/0168}). Each read starts another some blocks ahead, so the disk works while the cores do.
+ * Copies blocks of plain rows, as a worker keeps them, out of a {@link DirectFile}. Each read starts another some blocks ahead,
+ * so the disk works while the cores do.
  */
 public final class DirectReader implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(DirectReader.class);
-
-    static final int AHEAD = 8;
-
-    private final Path file;
-    private final MemorySegment cells;
+    private final DirectFile file;
+    private final long bytes;
     private final long blockBytes;
-    private final ReadAhead ahead;
-    private volatile boolean warned;
-    private boolean closed;
+    private final int depth;
 
-    /** @param cells the file's blocks as they are mapped, which serve where the file system reads nothing directly */
+    /** @param cells the file's blocks as they are mapped */
     public DirectReader(Path file, MemorySegment cells, long rowBytes) {
         this(file, cells, rowBytes, ReadAhead.OF_PROCESS);
     }
 
     DirectReader(Path file, MemorySegment cells, long rowBytes, ReadAhead ahead) {
-        this.ahead = ahead;
-        this.file = file;
-        this.cells = cells;
+        this.file = new DirectFile(file, cells, ahead);
+        this.bytes = cells.byteSize();
         this.blockBytes = rowBytes * Table.BLOCK_ROWS;
+        this.depth = ahead.depthFor(blockBytes);
     }
 
     /** The block in that buffer. Nothing has checked it. */
     public MemorySegment read(int block, BlockBuffer into) {
-        readAheadOf(block);
-        boolean whole = ahead.take(this, block, into) || fill(into, block);
-        return whole ? into.first(lengthOf(block)) : into.copyOf(cells.asSlice(block * blockBytes, lengthOf(block)));
+        int next = block + depth;
+        if (next > block && next * blockBytes < bytes) {
+            file.readAhead(next, blockBytes, buffer -> fill(buffer, next));
+        }
+        if (file.take(block, into).isEmpty()) {
+            fill(into, block);
+        }
+        return into.first(lengthOf(block));
     }
 
-    private synchronized void readAheadOf(int block) {
-        int next = block + ahead.depthFor(blockBytes);
-        if (!closed && next > block && next * blockBytes < cells.byteSize()) {
-            ahead.begin(this, next, blockBytes, buffer -> fill(buffer, next));
-        }
-    }
-
-    private boolean fill(BlockBuffer buffer, int block) {
-        ByteBuffer pages = buffer.pagesFor(lengthOf(block)).asByteBuffer();
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
-            return channel.read(pages, block * blockBytes) >= lengthOf(block);
-        } catch (IOException | UnsupportedOperationException e) {
-            if (!warned) {
-                warned = true;
-                LOG.warn("{} cannot be read directly, so it is paged in: {}", file, e.toString());
-            }
-            return false;
-        }
+    private BitSet fill(BlockBuffer buffer, int block) {
+        BitSet pages = BlockBuffer.pagesOf(0, lengthOf(block));
+        file.read(block * blockBytes, pages, buffer.pagesFor(lengthOf(block)));
+        return pages;
     }
 
     private long lengthOf(int block) {
-        return Math.min(blockBytes, cells.byteSize() - block * blockBytes);
+        return Math.min(blockBytes, bytes - block * blockBytes);
     }
 
     /** It may still be read, though no longer ahead. */
     @Override
-    public synchronized void close() {
-        closed = true;
-        ahead.forget(this);
+    public void close() {
+        file.close();
     }
 }

@@ -16,11 +16,9 @@ import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.view.ColumnStatistics;
 
 /**
- * What follows the cells and the keys in a table's file. After it come its own length and checksum.
+ * What follows the blocks in a table's file. After it come its own length and checksum.
  *
  * @param secretMark which secret the key digest was made under
- * @param checksums the CRC32C of each block's cells
- * @param keyChecksums the CRC32C of each block's keys
  */
 record Footer(
         TableId id,
@@ -31,16 +29,11 @@ record Footer(
         KeyDigest keys,
         long secretMark,
         List<ColumnStatistics> statistics,
-        int[] checksums,
-        int[] keyChecksums) {
-    private static final int FORMAT = 2;
+        BlockIndex blocks) {
+    private static final int FORMAT = 3;
 
     boolean hasKeys() {
         return !Double.isNaN(meanKey);
-    }
-
-    long keysStart() {
-        return rows * rowBytes();
     }
 
     int rowsIn(int block) {
@@ -49,10 +42,7 @@ record Footer(
 
     /** Whether that block's cells and keys are in the file as they were written. */
     boolean matches(FileChannel file, int block) throws IOException {
-        long first = (long) block * Table.BLOCK_ROWS;
-        long count = rowsIn(block);
-        return MappedFiles.matches(file, first * rowBytes(), count * rowBytes(), checksums[block])
-                && MappedFiles.matches(file, keysStart() + first * Long.BYTES, count * Long.BYTES, keyChecksums[block]);
+        return MappedFiles.matches(file, blocks.start(block), blocks.length(block), blocks.checksum(block));
     }
 
     ByteBuffer encode() throws IOException {
@@ -77,10 +67,7 @@ record Footer(
             out.writeLong(column.nonZero());
             out.writeLong(column.nonFinite());
         }
-        for (int block = 0; block < checksums.length; block++) {
-            out.writeInt(checksums[block]);
-            out.writeInt(keyChecksums[block]);
-        }
+        blocks.write(out);
         byte[] body = bytes.toByteArray();
         out.writeInt(body.length);
         out.writeInt(Checksum.of(body));
@@ -103,10 +90,15 @@ record Footer(
             return Optional.empty();
         }
         return Optional.of(decode(tail.get().fields()))
-                .filter(footer -> footer.keysStart() + footer.rows * Long.BYTES
-                        == tail.get().start());
+                .filter(footer -> footer.blocks.bytes() == tail.get().start());
     }
 
+    /** What a row takes in the file, on average. */
+    long storedRowBytes() {
+        return Math.ceilDiv(blocks.bytes(), rows);
+    }
+
+    /** Once it is decoded. */
     long rowBytes() {
         return (long) schema.size() * Double.BYTES;
     }
@@ -125,22 +117,7 @@ record Footer(
             statistics.add(new ColumnStatistics(
                     in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readLong(), in.readLong()));
         }
-        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(rows, Table.BLOCK_ROWS))];
-        int[] keyChecksums = new int[checksums.length];
-        for (int block = 0; block < checksums.length; block++) {
-            checksums[block] = in.readInt();
-            keyChecksums[block] = in.readInt();
-        }
-        return new Footer(
-                id,
-                new Schema(columns),
-                rows,
-                meanKey,
-                meanKeyRest,
-                keys,
-                secretMark,
-                statistics,
-                checksums,
-                keyChecksums);
+        BlockIndex blocks = BlockIndex.read(in, Math.toIntExact(Math.ceilDiv(rows, Table.BLOCK_ROWS)));
+        return new Footer(id, new Schema(columns), rows, meanKey, meanKeyRest, keys, secretMark, statistics, blocks);
     }
 }

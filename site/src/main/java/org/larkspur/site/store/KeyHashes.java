@@ -1,52 +1,88 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.crypto.Cipher;
-import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.gate.view.ColumnStatistics;
 
 /**
- * A table's keys, each with 53 bits of its hash under the site's own secret, so that its folds tell nothing about
- * another site's. They are stored as a table of their own, so that they are checksummed, scanned and copied to workers
- * like any other.
+ * For each of a table's keys, 53 bits of its hash under the site's own secret, so that its folds tell nothing about another
+ * site's. They would not compress, so they are computed from the keys whenever they are read.
  */
-record KeyHashes(Path fingerprints, Secret secret) implements RowSource {
-    static final DatasetName NAME = new DatasetName("key-hashes");
+final class KeyHashes implements StoredTable {
+    private static final DatasetName NAME = new DatasetName("key-hashes");
+    private static final int AES_BLOCK = 16;
+    private static final double LIMIT = 0x1p53;
 
-    /** The same for all the tables that have these keys. Hashes made under another secret have another name. */
-    static TableId idFor(KeyDigest keys, Secret secret) throws IOException {
-        return new TableId(HexFormat.of().formatHex(secret.derive("key hashes " + keys.high() + " " + keys.low())));
+    private final MappedTable table;
+    private final Holding holding;
+    private final String digest;
+    private final Cipher aes;
+    private int[] checksums;
+
+    KeyHashes(MappedTable table, Secret secret) throws IOException {
+        Holding keyed = table.holding();
+        this.table = table;
+        this.holding = new Holding(keyed.site(), NAME, List.of("hash"), keyed.rows(), keyed.meanKey(), keyed.keys());
+        this.digest = HexFormat.of()
+                .formatHex(secret.derive(
+                        "key hashes " + keyed.keys().high() + " " + keyed.keys().low()));
+        this.aes = secret.blockHash("random folds");
     }
 
     @Override
-    public List<String> columns() {
-        return List.of("hash");
+    public Holding holding() {
+        return holding;
     }
 
     @Override
-    public void sendTo(Sink sink) throws IOException {
-        Cipher aes = secret.blockHash("random folds");
-        double[] hash = new double[1];
-        try (InputStream in = Files.newInputStream(fingerprints)) {
-            int blockBytes = Table.BLOCK_ROWS * Fingerprints.ROW_BYTES;
-            for (byte[] rows = in.readNBytes(blockBytes); rows.length > 0; rows = in.readNBytes(blockBytes)) {
-                ByteBuffer keys = ByteBuffer.wrap(rows);
-                for (int at = 0; at < rows.length; at += Fingerprints.ROW_BYTES) {
-                    keys.putLong(at + Long.BYTES, 0);
-                }
-                ByteBuffer hashes = ByteBuffer.wrap(aes.update(rows));
-                for (int at = 0; at < rows.length; at += Fingerprints.ROW_BYTES) {
-                    hash[0] = (double) (hashes.getLong(at) >>> 11);
-                    sink.accept(keys.getLong(at), hash, 0);
-                }
+    public MemorySegment read(int index, BlockBuffer buffer) {
+        long[] keys = table.keys(index, buffer);
+        ByteBuffer plain = ByteBuffer.allocate(keys.length * AES_BLOCK);
+        for (long key : keys) {
+            plain.putLong(key).putLong(0);
+        }
+        ByteBuffer hashes;
+        synchronized (aes) {
+            hashes = ByteBuffer.wrap(aes.update(plain.array()));
+        }
+        ByteBuffer cells = ByteBuffer.allocate(keys.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (int row = 0; row < keys.length; row++) {
+            cells.putDouble((double) (hashes.getLong(row * AES_BLOCK) >>> 11));
+        }
+        return buffer.copyOf(MemorySegment.ofArray(cells.array()));
+    }
+
+    /** Those of the distribution that the hashes are drawn from. */
+    @Override
+    public ColumnStatistics statistics(int column) {
+        return new ColumnStatistics(0, LIMIT, LIMIT / 2, LIMIT / Math.sqrt(12), rows(), 0);
+    }
+
+    /** The same for all the tables that have these keys. Hashes made under another secret have another. */
+    @Override
+    public String digest() {
+        return digest;
+    }
+
+    /** Only a site with workers asks, and then for every block. */
+    @Override
+    public synchronized int checksum(int block) {
+        if (checksums == null) {
+            try (BlockBuffer buffer = new BlockBuffer()) {
+                checksums = IntStream.range(0, blocks())
+                        .map(index -> Checksum.of(read(index, buffer).asByteBuffer()))
+                        .toArray();
             }
         }
+        return checksums[block];
     }
 }

@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.Map;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
@@ -11,6 +12,8 @@ import org.larkspur.gate.view.ColumnStatistics;
 final class MappedTable implements StoredTable {
     private final Holding holding;
     private final TableFile file;
+    private final PageCachePolicy cachePolicy;
+    private final int blocksAhead;
 
     MappedTable(SiteId site, DatasetName dataset, TableFile file) {
         this(site, dataset, file, Map.of());
@@ -20,6 +23,8 @@ final class MappedTable implements StoredTable {
         Footer footer = file.footer();
 
         this.file = file;
+        this.cachePolicy = PageCachePolicy.of(footer.rows(), footer.storedRowBytes());
+        this.blocksAhead = ReadAhead.OF_PROCESS.depthFor(BLOCK_ROWS * footer.storedRowBytes());
         this.holding = new Holding(
                 site,
                 dataset,
@@ -37,18 +42,26 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
-    public MemorySegment uncheckedRow(long row) {
-        return file.uncheckedRow(row);
+    public double[] uncheckedRow(long row, int[] columns) {
+        return file.uncheckedRow(row, columns);
     }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {
-        return file.read(index, buffer);
+        return file.read(index, open(index, ColumnSets.all(cols()), buffer));
     }
 
     @Override
-    public BlockReader open(int index, BlockBuffer buffer) {
-        return file.open(index, buffer);
+    public BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
+        int next = index + blocksAhead;
+        if (next > index && next < blocks() && !cachePolicy.includes(next) && !expected.isEmpty()) {
+            file.readAhead(next, expected);
+        }
+        return file.open(index, buffer, !cachePolicy.includes(index));
+    }
+
+    long[] keys(int index, BlockBuffer buffer) {
+        return file.keys(index, buffer, !cachePolicy.includes(index));
     }
 
     @Override
@@ -63,6 +76,6 @@ final class MappedTable implements StoredTable {
 
     @Override
     public int checksum(int block) {
-        return file.footer().checksums()[block];
+        return file.footer().blocks().cellsChecksum(block);
     }
 }

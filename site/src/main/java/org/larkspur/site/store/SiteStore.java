@@ -364,12 +364,10 @@ public final class SiteStore implements AutoCloseable {
         Map<DatasetName, Table> tables = new HashMap<>();
         for (Part part : publication.parts()) {
             TableFile file = directory.find(part.table()).orElseThrow();
-            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file, part.currencies()));
+            MappedTable table = new MappedTable(settings.site(), part.dataset(), file, part.currencies());
+            tables.put(part.dataset(), table);
             if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
-                keyHashes.put(
-                        file.footer().keys(),
-                        new MappedTable(
-                                settings.site(), KeyHashes.NAME, importer.keyHashesOf(file, settings.siteSecret())));
+                keyHashes.put(file.footer().keys(), new KeyHashes(table, settings.siteSecret()));
             }
         }
         return new Snapshot(publication.version(), tables, keyHashes);
@@ -384,12 +382,6 @@ public final class SiteStore implements AutoCloseable {
             List<Publication> served = versions.publications();
             List<Part> parts = versions.parts();
             Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
-            for (Part part : parts) {
-                Optional<TableFile> file = directory.find(part.table());
-                if (file.isPresent()) {
-                    wanted.add(KeyHashes.idFor(file.get().footer().keys(), settings.siteSecret()));
-                }
-            }
             if (served.isEmpty()) {
                 unlisted.forEach(footer -> wanted.add(footer.id()));
             }

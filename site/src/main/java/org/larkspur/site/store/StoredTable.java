@@ -5,6 +5,6 @@ public interface StoredTable extends Table {
     /** The SHA-256 of its content, in hexadecimal. It would let one test guesses, so it stays at the site. */
     String digest();
 
-    /** The CRC32C of a block. */
+    /** The CRC32C of a block, as {@link #read} gives it. */
     int checksum(int block);
 }

@@ -2,6 +2,8 @@ package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.gate.view.ColumnStatistics;
 
@@ -17,8 +19,12 @@ public interface Table {
      */
     MemorySegment read(int index, BlockBuffer buffer);
 
-    /** For a reader that can wait for the checksum until it has seen the whole block. */
-    default BlockReader open(int index, BlockBuffer buffer) {
+    /**
+     * For a reader that may want only some of the columns.
+     *
+     * @param expected the columns that the next blocks will probably be asked for, which a disk may start on. Nobody may change it.
+     */
+    default BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
         return new BlockReader.Checked(read(index, buffer), cols());
     }
 
@@ -29,10 +35,12 @@ public interface Table {
         }
     }
 
-    /** One row, possibly without its block's check. It may serve as the gate's sample, but never as part of an answer. */
-    default MemorySegment uncheckedRow(long row) {
-        long rowBytes = (long) cols() * Double.BYTES;
-        return block((int) (row / BLOCK_ROWS)).asSlice(row % BLOCK_ROWS * rowBytes, rowBytes);
+    /** Some cells of one row, possibly unchecked. They may serve as the gate's sample, but never as part of an answer. */
+    default double[] uncheckedRow(long row, int[] columns) {
+        MemorySegment cells = block((int) (row / BLOCK_ROWS));
+        return Arrays.stream(columns)
+                .mapToDouble(col -> cells.getAtIndex(ValueLayout.JAVA_DOUBLE, row % BLOCK_ROWS * cols() + col))
+                .toArray();
     }
 
     /** Computed at import, for the site's own use: they never leave it. */

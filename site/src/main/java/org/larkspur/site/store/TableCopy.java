@@ -3,7 +3,7 @@ package org.larkspur.site.store;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -34,7 +34,7 @@ record TableCopy(Path path, Footer footer) implements RowSource {
     }
 
     int blocks() {
-        return footer.checksums().length;
+        return footer.blocks().count();
     }
 
     /** Whether these blocks can be read, and pass their checksums. */
@@ -82,37 +82,32 @@ record TableCopy(Path path, Footer footer) implements RowSource {
         return footer.hasKeys();
     }
 
-    /** Nothing is checked here: the name of the table that these rows give is a hash of them all. */
     @Override
     public void sendTo(Sink sink) throws IOException {
         send(0, blocks(), sink);
     }
 
     private void send(int from, int to, Sink sink) throws IOException {
-        int width = schema().size();
-        double[] row = new double[width];
-        try (FileChannel file = FileChannel.open(path)) {
+        double[] row = new double[schema().size()];
+        try (TableFile file = TableFile.map(path, footer).orElseThrow(() -> unreadable("it cannot be opened"));
+                BlockBuffer buffer = new BlockBuffer()) {
             for (int block = from; block < to; block++) {
-                long first = (long) block * Table.BLOCK_ROWS;
-                int rows = footer.rowsIn(block);
-                ByteBuffer keys = read(file, footer.keysStart() + first * Long.BYTES, rows * Long.BYTES);
-                var cells = read(file, first * footer.rowBytes(), rows * width * Double.BYTES)
+                long[] keys = file.keys(block, buffer, false);
+                var cells = file.read(block, buffer)
+                        .asByteBuffer()
+                        .order(ByteOrder.LITTLE_ENDIAN)
                         .asDoubleBuffer();
-                while (keys.hasRemaining()) {
+                for (long key : keys) {
                     cells.get(row);
-                    sink.accept(keys.getLong(), row, 0);
+                    sink.accept(key, row, 0);
                 }
             }
+        } catch (UncheckedIOException e) {
+            throw unreadable("it cannot be read: " + e.getCause().getMessage());
         }
     }
 
-    private ByteBuffer read(FileChannel file, long from, int length) throws ImportException {
-        byte[] bytes = new byte[length];
-        try {
-            Channels.newInputStream(file.position(from)).readNBytes(bytes, 0, length);
-        } catch (IOException e) {
-            throw new ImportException("it cannot be read: " + e.getMessage()).in(path);
-        }
-        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    private ImportException unreadable(String why) {
+        return new ImportException(why).in(path);
     }
 }

@@ -4,16 +4,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.larkspur.algebra.Checksum;
+import org.larkspur.kernels.columns.ChunkDecoder;
+import org.larkspur.kernels.columns.KeyChunk;
 import org.larkspur.protocol.disk.FileStamp;
 
 /**
- * A table's file, mapped whole: its cells from the first byte on, then its keys, and then its {@link Footer}. So the file
+ * A table's file, mapped whole: one {@link EncodedBlock} after another, and then its {@link Footer}. So the file
  * alone is enough to write the table again.
  *
  * <p>Whoever computes from a block gets a private copy that has passed its checksum. A check in place would not see the
@@ -25,8 +27,7 @@ final class TableFile implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
-    private final PageCachePolicy cachePolicy;
-    private final DirectReader disk;
+    private final DirectFile disk;
     private int nextToScrub;
     private volatile boolean mismatched;
     private volatile boolean unreadable;
@@ -37,19 +38,29 @@ final class TableFile implements AutoCloseable {
         this.arena = arena;
         this.bytes = bytes;
         this.footer = footer;
-        this.cachePolicy = PageCachePolicy.of(footer.rows(), footer.rowBytes());
-        this.disk = new DirectReader(path, bytes.asSlice(0, footer.rows() * footer.rowBytes()), footer.rowBytes());
+        this.disk = new DirectFile(path, bytes, ReadAhead.OF_PROCESS);
     }
 
     /** Empty if the file is missing or its footer is damaged. The blocks are not checked yet. */
     static Optional<TableFile> map(Path path) {
+        return map(path, Optional.empty());
+    }
+
+    /** For a file whose footer has been read already. */
+    static Optional<TableFile> map(Path path, Footer footer) {
+        return map(path, Optional.of(footer));
+    }
+
+    private static Optional<TableFile> map(Path path, Optional<Footer> known) {
         Optional<FileStamp> stamp = FileStamp.of(path);
         Arena arena = Arena.ofShared();
         Optional<TableFile> file;
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes =
                     MappedFiles.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
-            file = Footer.of(channel).map(footer -> new TableFile(path, stamp, arena, bytes, footer));
+            file = (known.isPresent() ? known : Footer.of(channel))
+                    .filter(footer -> footer.blocks().bytes() <= bytes.byteSize())
+                    .map(footer -> new TableFile(path, stamp, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();
         }
@@ -89,34 +100,55 @@ final class TableFile implements AutoCloseable {
      * @throws UncheckedIOException if the block is corrupt. The site then sends nothing more until it is rebuilt.
      */
     MemorySegment read(int index, BlockBuffer buffer) {
-        if (cachePolicy.includes(index)) {
-            BlockReader reader = open(index, buffer);
-            MemorySegment copy = reader.rows(0, (int) (reader.bytes() / footer.rowBytes()), MemorySegment.NULL);
-            reader.check();
-            return copy;
-        }
-        try {
-            MemorySegment copy = disk.read(index, buffer);
-            if (Checksum.of(copy.asByteBuffer()) == footer.checksums()[index]) {
-                return copy;
-            }
-        } catch (InternalError pageFault) {
-            // So the JVM reports a mapped page that the disk could not deliver.
-            throw damaged(index, true);
-        }
-        throw damaged(index, false);
+        return read(index, open(index, buffer, false));
     }
 
-    /** A block that comes off the disk arrives whole, and is checked at once. */
-    BlockReader open(int index, BlockBuffer buffer) {
-        return cachePolicy.includes(index)
-                ? new MappedBlockReader(
-                        cells(index),
-                        footer.rowBytes(),
-                        footer.checksums()[index],
-                        buffer,
-                        unread -> damaged(index, unread))
-                : new BlockReader.Checked(read(index, buffer), (int) (footer.rowBytes() / Double.BYTES));
+    MemorySegment read(int index, BlockReader reader) {
+        return reader.rows(ColumnSets.all(cols()), 0, footer.rowsIn(index), MemorySegment.NULL);
+    }
+
+    /** @param direct whether to pass the page cache by */
+    BlockReader open(int index, BlockBuffer buffer, boolean direct) {
+        return StoredBlockReader.of(copy(index, buffer, direct, direct ? disk.take(index, buffer) : new BitSet()));
+    }
+
+    /** Starts to fetch these columns of a block that is soon to be opened directly. */
+    void readAhead(int index, BitSet columns) {
+        disk.readAhead(index, original(index).bytesInBuffer(), buffer -> {
+            BitSet pages = new BitSet();
+            BlockCopy block = copy(index, buffer, true, pages);
+            block.fetch(block.directory.isByRows() ? ColumnSets.all(cols()) : columns);
+            return pages;
+        });
+    }
+
+    /** A block's keys, which have passed their checksum. What the buffer held is lost. */
+    long[] keys(int index, BlockBuffer buffer, boolean direct) {
+        BlockCopy block = copy(index, buffer, direct, new BitSet());
+        block.load(ColumnSets.of(cols()));
+        return KeyChunk.decode(block.bytes, block.directory.start(cols()), footer.rowsIn(index));
+    }
+
+    private BlockCopy copy(int index, BlockBuffer buffer, boolean direct, BitSet pagesRead) {
+        return new BlockCopy(original(index), buffer, direct ? Optional.of(disk) : Optional.empty(), pagesRead);
+    }
+
+    private BlockCopy.Original original(int index) {
+        return new BlockCopy.Original(
+                footer.blocks().start(index),
+                inPlace(index),
+                footer.rowsIn(index),
+                cols(),
+                footer.blocks().directoryChecksum(index),
+                unread -> damaged(index, unread));
+    }
+
+    private MemorySegment inPlace(int index) {
+        return bytes.asSlice(footer.blocks().start(index), footer.blocks().length(index));
+    }
+
+    private int cols() {
+        return footer.schema().size();
     }
 
     private UncheckedIOException damaged(int index, boolean unread) {
@@ -128,9 +160,20 @@ final class TableFile implements AutoCloseable {
         return new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
     }
 
-    /** A row in place, which nothing has checked. */
-    MemorySegment uncheckedRow(long row) {
-        return bytes.asSlice(row * footer.rowBytes(), footer.rowBytes());
+    /** Some cells of a row, which nothing has checked. Damage may give wrong ones, or an {@link IndexOutOfBoundsException}. */
+    double[] uncheckedRow(long row, int[] columns) {
+        int index = (int) (row / Table.BLOCK_ROWS);
+        int inBlock = (int) (row % Table.BLOCK_ROWS);
+        MemorySegment block = inPlace(index);
+        BlockDirectory directory = BlockDirectory.of(block, cols());
+        long firstCell = directory.start(0) / Double.BYTES + (long) inBlock * cols();
+        double[] cells = new double[columns.length];
+        for (int k = 0; k < cells.length; k++) {
+            cells[k] = directory.isByRows()
+                    ? block.getAtIndex(ValueLayout.JAVA_DOUBLE, firstCell + columns[k])
+                    : ChunkDecoder.valueAt(block, directory.start(columns[k]), footer.rowsIn(index), inBlock);
+        }
+        return cells;
     }
 
     /** Whether a block has ever failed its checksum, or could not be read. */
@@ -141,7 +184,7 @@ final class TableFile implements AutoCloseable {
     /** On several threads, since the site is waiting to start. */
     void checkAll() {
         try (FileChannel file = FileChannel.open(path)) {
-            IntStream.range(0, footer.checksums().length).parallel().forEach(index -> check(file, index));
+            IntStream.range(0, footer.blocks().count()).parallel().forEach(index -> check(file, index));
         } catch (IOException e) {
             unreadable = true;
         }
@@ -157,12 +200,6 @@ final class TableFile implements AutoCloseable {
         }
     }
 
-    private MemorySegment cells(int index) {
-        Objects.checkIndex(index, footer.checksums().length);
-        long first = (long) index * Table.BLOCK_ROWS;
-        return bytes.asSlice(first * footer.rowBytes(), footer.rowsIn(index) * footer.rowBytes());
-    }
-
     /** Whether no program has written, replaced or removed the file since it was mapped. */
     boolean untouched() {
         return stamp.equals(FileStamp.of(path));
@@ -170,12 +207,12 @@ final class TableFile implements AutoCloseable {
 
     /** Checks about that many bytes of blocks, going on from the last call, and starting again at the end. */
     void scrub(long budget) {
-        int[] checksums = footer.checksums();
+        int count = footer.blocks().count();
         try (FileChannel file = FileChannel.open(path)) {
-            for (long checked = 0, blocks = 0; checked < budget && blocks < checksums.length; blocks++) {
+            for (long checked = 0, blocks = 0; checked < budget && blocks < count; blocks++) {
                 check(file, nextToScrub);
-                checked += cells(nextToScrub).byteSize();
-                nextToScrub = (nextToScrub + 1) % checksums.length;
+                checked += footer.blocks().length(nextToScrub);
+                nextToScrub = (nextToScrub + 1) % count;
             }
         } catch (IOException notOpened) {
             // The process may only be short of files. If this one is gone, it is no longer untouched.

@@ -165,19 +165,4 @@ final class TableImporter {
     TableDraft draftOf(DatasetName dataset) throws IOException {
         return new TableDraft(directory.draftFolder().resolve(dataset.name()));
     }
-
-    /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
-    TableFile keyHashesOf(TableFile table, Secret siteSecret) throws IOException {
-        TableId id = KeyHashes.idFor(table.footer().keys(), siteSecret);
-        if (directory.find(id).isEmpty()) {
-            TableDraft draft = draftOf(KeyHashes.NAME);
-            Path keys = archive.fingerprints(table.footer().id());
-            if (!TableWriter.write(new KeyHashes(keys, siteSecret), draft, keySecret)
-                    .equals(id)) {
-                throw new IOException(keys + " is damaged: delete it, and it will be written again");
-            }
-            directory.install(draft, id);
-        }
-        return directory.find(id).orElseThrow();
-    }
 }

@@ -1,23 +1,18 @@
 package org.larkspur.site.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Column;
@@ -44,7 +39,7 @@ final class TableWriter implements RowSource.Sink {
     private final KeyTally keyTally;
     private final List<ColumnTally> tallies;
     private final MessageDigest content = Sha256.begin();
-    private final IntStream.Builder checksums = IntStream.builder();
+    private final BlockIndex.Builder blocks = new BlockIndex.Builder();
     private final long[] keys = new long[Table.BLOCK_ROWS];
     private final double[] cells;
     private final ByteBuffer block;
@@ -70,8 +65,7 @@ final class TableWriter implements RowSource.Sink {
 
     private static TableId writeAscending(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
         try (FileChannel table = FileChannel.open(draft.table(), CREATE, TRUNCATE_EXISTING, WRITE);
-                FileChannel fingerprints =
-                        FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, READ, WRITE)) {
+                FileChannel fingerprints = FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, WRITE)) {
             TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
             source.sendTo(writer);
             return writer.finish(source);
@@ -132,10 +126,11 @@ final class TableWriter implements RowSource.Sink {
         }
         keyTally.add(keys, filled);
         block.clear().limit(filled * width * Double.BYTES).asDoubleBuffer().put(cells, 0, filled * width);
-        checksums.add(Checksum.of(block));
         content.update(prints.array());
-        content.update(block.duplicate());
-        writeFully(table, block);
+        content.update(block);
+        EncodedBlock encoded = EncodedBlock.of(keys, cells, filled, width);
+        blocks.add(encoded);
+        writeFully(table, ByteBuffer.wrap(encoded.bytes()));
         writeFully(fingerprints, prints.flip());
         filled = 0;
     }
@@ -147,12 +142,9 @@ final class TableWriter implements RowSource.Sink {
         if (filled > 0) {
             flush();
         }
-        TableId id = source instanceof KeyHashes hashes
-                ? KeyHashes.idFor(keyTally.digest(), hashes.secret())
-                : new TableId(HexFormat.of().formatHex(content.digest()));
+        TableId id = new TableId(HexFormat.of().formatHex(content.digest()));
         List<ColumnStatistics> statistics =
                 tallies.stream().map(ColumnTally::statistics).toList();
-        int[] blocks = checksums.build().toArray();
         Footer footer = new Footer(
                 id,
                 schema,
@@ -162,26 +154,9 @@ final class TableWriter implements RowSource.Sink {
                 duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
                 secretMark,
                 statistics,
-                blocks,
-                appendKeys(blocks.length));
+                blocks.build());
         writeFully(table, footer.encode());
         return id;
-    }
-
-    /** @return the checksum of each block's keys */
-    private int[] appendKeys(int blocks) throws IOException {
-        InputStream written = Channels.newInputStream(fingerprints.position(0));
-        int[] sums = new int[blocks];
-        for (int index = 0; index < blocks; index++) {
-            ByteBuffer prints = ByteBuffer.wrap(written.readNBytes(Table.BLOCK_ROWS * Fingerprints.ROW_BYTES));
-            block.clear();
-            for (int at = 0; at < prints.limit(); at += Fingerprints.ROW_BYTES) {
-                block.putLong(prints.getLong(at));
-            }
-            sums[index] = Checksum.of(block.flip());
-            writeFully(table, block);
-        }
-        return sums;
     }
 
     private static void writeFully(FileChannel file, ByteBuffer bytes) throws IOException {

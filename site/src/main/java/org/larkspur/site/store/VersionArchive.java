@@ -30,7 +30,7 @@ public final class VersionArchive {
     private static final Logger LOG = LoggerFactory.getLogger(VersionArchive.class);
 
     /** Of the whole store. The list and the history each state it. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     /** @param publications oldest first */
     public record Index(int format, List<Publication> publications) {}

@@ -32,7 +32,7 @@ class StoreMigrationTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void aSoundStoreNeedsNoSourceFileAndThenOutlastsItsStateDisk(int format) throws IOException {
         unpack(format);
         delete("source/.*|marks/.*\\.(csv|parquet)");
@@ -83,19 +83,23 @@ class StoreMigrationTest {
         open().close();
     }
 
-    /** A folder in the place of a draft stops the migration at that write, as a kill would. */
     @ParameterizedTest
     @ValueSource(strings = {"archive/draft.rows", ".publications.json.draft", ".history.json.draft"})
     void aMigrationThatWasStoppedGoesOn(String draft) throws IOException {
         unpack(3);
+        stopAt(draft);
+
+        assertServesBothVersions();
+    }
+
+    /** A folder in the place of a draft stops the migration at that write, as a kill would. */
+    private void stopAt(String draft) throws IOException {
         Path obstacle =
                 Files.createDirectories(root.resolve("marks").resolve(draft).resolve("obstacle"));
         assertThatThrownBy(this::open).isInstanceOf(IOException.class);
         Files.delete(obstacle);
         Files.delete(obstacle.getParent());
         Files.writeString(obstacle.getParent(), "half written");
-
-        assertServesBothVersions();
     }
 
     @ParameterizedTest
@@ -126,6 +130,47 @@ class StoreMigrationTest {
                     .containsExactly("home", "issued", "paid", "amount");
         }
         assertThat(SiteStore.tablesPublished(root.resolve("marks"))).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"state", "marks"})
+    void eitherCopyOfATableOfPlainRowsWillDo(String damaged) throws IOException {
+        unpack(4);
+        for (Path file : files(damaged + "/.*\\.table")) {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[7] ^= 1;
+            Files.write(file, bytes);
+        }
+        delete("source/.*");
+
+        assertServesBothVersions();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"archive/draft.rows", ".publications.json.draft", ".history.json.draft"})
+    void aCompressionThatWasStoppedGoesOn(String draft) throws IOException {
+        unpack(4);
+        delete("source/.*");
+        stopAt(draft);
+
+        assertServesBothVersions();
+        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(5);
+    }
+
+    /** The store that this leaves has some tables of each format, as a kill between two of them would. */
+    @Test
+    void aTableOfPlainRowsThatComesBackFromABackupIsStillMigrated() throws IOException {
+        unpack(4);
+        delete("source/.*|state/.*");
+        Path lost = files("marks/.*\\.table").stream()
+                .filter(file -> RowMajorTable.at(file).orElseThrow().rows() == 200)
+                .findAny()
+                .orElseThrow();
+        Path backup = Files.move(lost, root.resolve("backup"));
+        assertThatThrownBy(this::open).hasMessageContaining("cannot be rebuilt");
+
+        Files.move(backup, lost);
+        assertServesBothVersions();
     }
 
     @Test

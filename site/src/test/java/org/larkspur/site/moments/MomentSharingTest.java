@@ -219,7 +219,7 @@ class MomentSharingTest {
 
     private record UnreadableInPlace(Table sound) implements Table {
         @Override
-        public MemorySegment uncheckedRow(long row) {
+        public double[] uncheckedRow(long row, int[] columns) {
             throw new InternalError("a fault occurred in an unsafe memory access operation");
         }
 

@@ -2,6 +2,7 @@ package org.larkspur.site.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.larkspur.algebra.BinaryOp.*;
 import static org.larkspur.site.scan.Lender.*;
 
@@ -220,7 +221,8 @@ class EvaluatorTest {
         lender.assertRight(verdicts.get(0), gradient);
         lender.assertRight(verdicts.get(1), loss);
         assertThat(lender.evaluator().gauges().passes()).isCloseTo(1, within(1e-9));
-        assertThat(lender.evaluator().gauges().scannedBytes()).isEqualTo((long) ROWS * (COLS + 1) * Double.BYTES);
+        assertThat(lender.evaluator().gauges().scannedBytes())
+                .isCloseTo((long) ROWS * (COLS + 1) * Double.BYTES, withinPercentage(1));
     }
 
     @Test

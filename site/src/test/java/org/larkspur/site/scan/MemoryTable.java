@@ -12,9 +12,11 @@ import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Holding;
@@ -24,11 +26,14 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.BlockInMemory;
+import org.larkspur.site.store.BlockReader;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 /** A table that a test makes up. Tables with the same number of rows have the same keys. */
 public final class MemoryTable implements Table {
+    private final Map<Integer, BlockInMemory> encoded = new ConcurrentHashMap<>();
     private final Holding holding;
     private final MemorySegment cells;
     private final List<ColumnStatistics> statistics;
@@ -91,6 +96,14 @@ public final class MemoryTable implements Table {
         long rowBytes = (long) cols() * Double.BYTES;
         return cells.asSlice(
                 rowBytes * BLOCK_ROWS * index, rowBytes * Math.min(BLOCK_ROWS, rows() - (long) index * BLOCK_ROWS));
+    }
+
+    /** So a scan gets only the columns that it asks for, as it does from the store. */
+    @Override
+    public BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
+        return encoded.computeIfAbsent(
+                        index, _ -> new BlockInMemory(read(index, buffer).toArray(ValueLayout.JAVA_DOUBLE), cols()))
+                .open(buffer);
     }
 
     @Override

@@ -8,6 +8,7 @@ import static org.larkspur.site.scan.Lender.attempt;
 import static org.larkspur.site.scan.Lender.table;
 
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,8 +73,8 @@ class ReadBuffersTest {
                 long limit = Math.max(ReadBuffers.SHARE, footprint.bytes());
                 cache.fit(footprint, limit);
                 cache.startTile(0, 10);
-                cache.cells(read.getFirst());
-                cache.panel(new PanelSource.Stored(read.getLast()), firstRow, 0, 1);
+                cache.rows(read.getFirst());
+                cache.panel(new PanelSource.Stored(read.getLast()), firstRow, new BitSet());
                 cache.endBlock(new ScanMeter());
 
                 assertThat(cache.bytes()).isLessThanOrEqualTo(limit);

@@ -2,6 +2,7 @@ package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.site.scan.Lender.ATTEMPT;
 import static org.larkspur.site.scan.Lender.EVERYONE;
 import static org.larkspur.site.scan.Lender.LOANS;
@@ -12,9 +13,9 @@ import static org.larkspur.site.scan.Lender.zip;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -51,8 +52,8 @@ import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.source.RowSource;
 
 /**
- * A scan computes on a block before its checksum is known. Nothing that came of a damaged one is released, and nothing is
- * remembered: once the bytes are back, the same site gives the right answer.
+ * Nothing that came of a damaged block is released, and nothing is remembered:
+ * once the bytes are back, the same site gives the right answer.
  */
 class DamagedBlockTest {
     private static final int ROWS = 2 * Table.BLOCK_ROWS + 700;
@@ -67,14 +68,30 @@ class DamagedBlockTest {
     private static final RowExpr X = RowExpr.source(LOANS, COLS);
     private static final RowExpr SCORE = X.times(table(COLS, 1, (row, _) -> row % 3 - 1));
 
-    private final Random random = new Random(1);
+    /** The first column is the row's place in its block. */
+    private final Matrix cells;
 
-    /** The first column is the row's place in its block. Small whole numbers add up exactly in any order. */
-    private final Matrix cells = table(ROWS, COLS, (row, col) -> col == 0 ? row % Table.BLOCK_ROWS : random.nextInt(5));
-
+    private final double tolerance;
+    private int damagedByte;
     private SiteStore store;
     private Evaluator evaluator;
     private Path file;
+
+    /** Small whole numbers are stored by columns, and add up exactly in any order. */
+    DamagedBlockTest() {
+        Random random = new Random(1);
+        cells = table(
+                ROWS,
+                COLS,
+                (row, col) -> col == 0
+                        ? row % Table.BLOCK_ROWS
+                        : byRows() && col > 1 ? 5 * random.nextDouble() : random.nextInt(5));
+        tolerance = byRows() ? 1e-11 : 0;
+    }
+
+    boolean byRows() {
+        return false;
+    }
 
     @BeforeEach
     void open(@TempDir Path root) throws IOException {
@@ -96,6 +113,12 @@ class DamagedBlockTest {
         file = disks.files(disks.state()).stream()
                 .max(Comparator.comparingLong(path -> path.toFile().length()))
                 .orElseThrow();
+        int block = (int) TableCopy.at(file).orElseThrow().footer().blocks().start(1);
+        BlockDirectory directory = BlockDirectory.of(
+                MemorySegment.ofArray(Files.readAllBytes(file)).asSlice(block), COLS);
+        assertThat(directory.isByRows()).isEqualTo(byRows());
+        int inRows = directory.start(0) + (DAMAGED_ROW % Table.BLOCK_ROWS * COLS + 2) * Double.BYTES;
+        damagedByte = block + (byRows() ? inRows : directory.start(2)) - 1;
     }
 
     @AfterEach
@@ -156,7 +179,8 @@ class DamagedBlockTest {
         damage();
         Request request = evaluator.request(ATTEMPT, ANALYST, store.current(), new Rules(THRESHOLD));
 
-        try (RowCursor cursor = evaluator.cursor(request, LOANS, List.of(SCORE), Table.BLOCK_ROWS, 10)) {
+        int first = DAMAGED_ROW + 1 - (byRows() ? BlockDirectory.PIECE_ROWS : Table.BLOCK_ROWS);
+        try (RowCursor cursor = evaluator.cursor(request, LOANS, List.of(SCORE), first, 10)) {
             assertThatThrownBy(cursor::advance).isInstanceOf(UncheckedIOException.class);
         }
     }
@@ -164,28 +188,20 @@ class DamagedBlockTest {
     @Test
     void aFileThatEndsEarlyFailsThePassAndCrashesNothing() throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.truncate((long) (DAMAGED_ROW - 100) * COLS * Double.BYTES);
+            channel.truncate(damagedByte - (byRows() ? 100 * COLS * Double.BYTES : 100));
         }
 
         assertThat(ask(new Fragment.Cross(EVERYONE, X, SCORE))).isNotInstanceOf(Cleared.class);
+        assertThat(ask(new Fragment.Sums(EVERYONE, X.select(1)))).isNotInstanceOf(Cleared.class);
     }
 
+    /** In the second column. */
     private void damage() throws IOException {
-        write(1000);
+        Disks.flip(file, damagedByte);
     }
 
     private void repair() throws IOException {
-        write(cells.get(DAMAGED_ROW, 1));
-    }
-
-    private void write(double value) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.write(
-                    ByteBuffer.allocate(Double.BYTES)
-                            .order(ByteOrder.LITTLE_ENDIAN)
-                            .putDouble(0, value),
-                    ((long) DAMAGED_ROW * COLS + 1) * Double.BYTES);
-        }
+        Disks.flip(file, damagedByte);
     }
 
     private Verdict ask(Fragment fragment, Lineage... retained) {
@@ -203,13 +219,15 @@ class DamagedBlockTest {
                     .mapToDouble(row -> cells.get(row, 1))
                     .sum();
             assertThat(table.cells().get(1, COLS) + ROWS * table.leftPivot().get(0, 1))
-                    .isEqualTo(sum);
+                    .isCloseTo(sum, within(tolerance * sum));
         } else {
             Fragment plain = fragment instanceof Fragment.KeptGramProduct kept ? kept.asCross() : fragment;
+            double[] expected = ((Cells) PlainEvaluator.evaluate(plain, Map.of(LOANS, cells)))
+                    .values()
+                    .values();
+            double largest = Arrays.stream(expected).map(Math::abs).max().orElseThrow();
             assertThat(((Cells) verdict.answer()).values().values())
-                    .isEqualTo(((Cells) PlainEvaluator.evaluate(plain, Map.of(LOANS, cells)))
-                            .values()
-                            .values());
+                    .containsExactly(expected, within(tolerance * largest));
         }
     }
 }

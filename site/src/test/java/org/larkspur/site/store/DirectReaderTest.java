@@ -50,11 +50,11 @@ class DirectReaderTest {
     void aCopyOutlastsOtherReadersAndTheFile() throws IOException {
         try (BlockBuffer buffer = new BlockBuffer()) {
             reader.read(0, buffer);
-            MemorySegment readAhead = reader.read(DirectReader.AHEAD, buffer);
+            MemorySegment readAhead = reader.read(ReadAhead.DEPTH, buffer);
             goRound(0);
             Files.write(file, new byte[cells.length]);
             assertThat(readAhead.address()).isEqualTo(buffer.first(0).address());
-            assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(DirectReader.AHEAD));
+            assertThat(readAhead.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected(ReadAhead.DEPTH));
         }
     }
 
@@ -74,9 +74,9 @@ class DirectReaderTest {
                     assertThat(ahead.held()).isBetween(1L, 16L * BLOCK_BYTES);
                 }
             }
-            DirectReader last = new DirectReader(file, MemorySegment.ofArray(cells), ROW_BYTES, ahead);
-            while (!ahead.take(last, 0, buffer)) {
-                ahead.begin(last, 0, BLOCK_BYTES, _ -> true);
+            DirectFile last = new DirectFile(file, MemorySegment.ofArray(cells), ahead);
+            while (ahead.take(last, 0, buffer).isEmpty()) {
+                ahead.begin(last, 0, BLOCK_BYTES, _ -> BlockBuffer.pagesOf(0, 1));
                 Thread.sleep(1);
             }
         }

@@ -62,14 +62,12 @@ class PublishingTest {
             one.close();
             store.upkeep(0);
             assertThat(firstCell(two.snapshot(), "loans")).isEqualTo(1);
-            assertThat(disks.files(disks.state()))
-                    .as("both tables, and the hashes of their keys")
-                    .hasSize(3);
+            assertThat(disks.files(disks.state())).as("both tables").hasSize(2);
 
             two.close();
             store.upkeep(0);
             assertThat(store.pin(old)).isEmpty();
-            assertThat(disks.files(disks.state())).hasSize(2);
+            assertThat(disks.files(disks.state())).hasSize(1);
             assertThat(store.intact()).isTrue();
             assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
         }

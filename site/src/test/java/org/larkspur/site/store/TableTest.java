@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,7 +19,6 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -146,10 +144,14 @@ class TableTest {
     @Test
     void rowsAndOffsetsBeyondTheLargestInt() throws IOException {
         long rows = 3_000_000_001L;
-        int[] checksums = new int[(int) Math.ceilDiv(rows, Table.BLOCK_ROWS)];
-        ByteBuffer lastBlock =
-                ByteBuffer.allocate((int) (rows % Table.BLOCK_ROWS) * 8).order(ByteOrder.LITTLE_ENDIAN);
-        checksums[checksums.length - 1] = Checksum.of(lastBlock.putDouble(lastBlock.capacity() - 8, 42));
+        EncodedBlock hole = new EncodedBlock(new byte[16 * Table.BLOCK_ROWS], 0, 0, 0);
+        int lastRows = (int) (rows % Table.BLOCK_ROWS);
+        double[] lastCells = new double[lastRows];
+        lastCells[lastRows - 1] = 42;
+        EncodedBlock lastBlock = EncodedBlock.of(new long[lastRows], lastCells, lastRows, 1);
+        BlockIndex.Builder index = new BlockIndex.Builder();
+        LongStream.range(0, rows / Table.BLOCK_ROWS).forEach(_ -> index.add(hole));
+        index.add(lastBlock);
         var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
         Footer footer = new Footer(
                 new TableId("large"),
@@ -160,13 +162,12 @@ class TableTest {
                 KeyDigest.EMPTY,
                 0,
                 statistics,
-                checksums,
-                new int[checksums.length]);
+                index.build());
         Path path = root.resolve("large");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SPARSE)) {
-            file.write(lastBlock, rows * 8 - lastBlock.capacity());
-            file.write(footer.encode(), rows * 16);
+            file.write(ByteBuffer.wrap(lastBlock.bytes()), footer.blocks().bytes() - lastBlock.bytes().length);
+            file.write(footer.encode(), footer.blocks().bytes());
         }
         try (TableFile file = TableFile.map(path).orElseThrow()) {
             Table table = new MappedTable(new SiteId("s"), LOANS, file);
