@@ -18,6 +18,16 @@ record DatasetRecipe(String name, List<Column> columns) {
                     (borrower, noise, row) ->
                             noise.nextDouble() < share ? Double.NaN : recipe.draw(borrower, noise, row));
         }
+
+        Column rounded(int decimals) {
+            return new Column(
+                    name, (borrower, noise, row) -> TapeField.rounded(recipe.draw(borrower, noise, row), decimals));
+        }
+    }
+
+    DatasetRecipe rounded(int decimals) {
+        return new DatasetRecipe(
+                name, columns.stream().map(column -> column.rounded(decimals)).toList());
     }
 
     int width() {

@@ -32,6 +32,13 @@ public final class GenerateCommand extends Subcommand {
     private long seed;
 
     @Option(
+            names = "--book",
+            paramLabel = "KIND",
+            description =
+                    "dense, the default, has scaled random numbers. tape has cents, rates, counts, flags and gaps.")
+    private Book kind = Book.DENSE;
+
+    @Option(
             names = "--missing",
             paramLabel = "SHARE",
             description = "Leave this share of the loans' dense cells empty.")
@@ -73,7 +80,7 @@ public final class GenerateCommand extends Subcommand {
         if (slice.length != 2 || slice[0] < 1 || slice[0] > slice[1]) {
             throw new CommandFailure(Exit.USAGE, "--slice takes I and N, with I from 1 to N");
         }
-        LoanBook book = new LoanBook(rows, seed, missing);
+        LoanBook book = new LoanBook(kind, rows, seed, missing);
         if (out != null) {
             new DataFolder(book, csv ? FileFormat.CSV : FileFormat.PARQUET).write(out);
         }

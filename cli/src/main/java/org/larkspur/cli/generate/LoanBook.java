@@ -15,7 +15,7 @@ import org.larkspur.cli.generate.DatasetRecipe.Column;
  *
  * <p>The lenders hold {@code loans}, {@code defaults}, {@code margins} and {@code exposures}. In {@code loans}, columns
  * 1 to 360 are dense, 361 to 372 are percentiles, 373 to 380 are codes and 381 to 400 are one-hot. The partners hold
- * {@code bureau}, {@code telco} and {@code payroll}, of 40 dense columns each.
+ * {@code bureau}, {@code telco} and {@code payroll}, of 40 dense columns each. In a {@link Book#TAPE}, {@link TapeColumns} take the place of the dense ones.
  */
 public final class LoanBook {
     /** One row for the smallest lender. */
@@ -38,11 +38,11 @@ public final class LoanBook {
     private final List<DatasetRecipe> partnerDatasets;
 
     public LoanBook(long rows, long seed) {
-        this(rows, seed, 0);
+        this(Book.DENSE, rows, seed, 0);
     }
 
     /** @param missingShare of the cells in the dense columns of {@code loans} */
-    LoanBook(long rows, long seed, double missingShare) {
+    LoanBook(Book book, long rows, long seed, double missingShare) {
         if (rows < FEWEST_ROWS) {
             throw new IllegalArgumentException("a loan book has at least " + FEWEST_ROWS + " rows");
         }
@@ -55,13 +55,32 @@ public final class LoanBook {
         }
         long[] sizes = IntStream.range(0, LENDERS).mapToLong(this::rowsOf).toArray();
         SplittableRandom design = new SplittableRandom(seed).split();
-        lenderDatasets = List.of(
-                loans(design, missingShare),
-                Outcomes.defaults(sizes, design),
-                Outcomes.margins(design),
-                Outcomes.exposures(design));
+        lenderDatasets = switch (book) {
+            case DENSE ->
+                List.of(
+                        loans(DenseColumns.of(FAMILIES, 36, design), missingShare, CodedColumns.forCohorts()),
+                        Outcomes.defaults(sizes, design),
+                        Outcomes.margins(design),
+                        Outcomes.exposures(design));
+            case TAPE ->
+                List.of(
+                        loans(
+                                TapeColumns.of(TapeField.ALL, TapeColumns.ACCOUNTS, design),
+                                missingShare,
+                                CodedColumns.forCohorts().stream()
+                                        .map(column -> column.rounded(3))
+                                        .toList()),
+                        Outcomes.fewDefaults(design),
+                        Outcomes.margins(design).rounded(2),
+                        Outcomes.exposures(design).rounded(4));
+        };
         partnerDatasets = PARTNER_DATASETS.stream()
-                .map(name -> new DatasetRecipe(name, DenseColumns.of(List.of(name), 40, design)))
+                .map(name -> new DatasetRecipe(
+                        name,
+                        switch (book) {
+                            case DENSE -> DenseColumns.of(List.of(name), 40, design);
+                            case TAPE -> TapeColumns.ofPartner(name, design);
+                        }))
                 .toList();
     }
 
@@ -101,12 +120,12 @@ public final class LoanBook {
         return firstRows[lender + 1] - firstRows[lender];
     }
 
-    private DatasetRecipe loans(SplittableRandom design, double missingShare) {
-        List<Column> columns = new ArrayList<>(DenseColumns.of(FAMILIES, 36, design));
+    private DatasetRecipe loans(List<Column> features, double missingShare, List<Column> forCohorts) {
+        List<Column> columns = new ArrayList<>(features);
         if (missingShare > 0) {
             columns.replaceAll(column -> column.withGaps(missingShare));
         }
-        columns.addAll(CodedColumns.forCohorts());
+        columns.addAll(forCohorts);
         columns.addAll(CodedColumns.oneHot(columns.size(), rowsOf(LENDERS - 1)));
         return new DatasetRecipe("loans", columns);
     }

@@ -17,6 +17,9 @@ final class Outcomes {
 
     private static final double HIGHEST_DEFAULT_RATE = 0.45;
 
+    private static final double LOWEST_TAPE_RATE = 0.025;
+    private static final double HIGHEST_TAPE_RATE = 0.055;
+
     private Outcomes() {}
 
     static DatasetRecipe defaults(long[] lenderRows, SplittableRandom design) {
@@ -24,6 +27,17 @@ final class Outcomes {
         double[] rates = Arrays.stream(lenderRows)
                 .mapToDouble(rows -> Math.clamp(FEWEST_DEFAULTS / rows, DEFAULT_RATE, HIGHEST_DEFAULT_RATE))
                 .toArray();
+        return defaults(rates, risk);
+    }
+
+    /** A few percent at every lender, however small. */
+    static DatasetRecipe fewDefaults(SplittableRandom design) {
+        double[] rates = design.doubles(LoanBook.LENDERS, LOWEST_TAPE_RATE, HIGHEST_TAPE_RATE)
+                .toArray();
+        return defaults(rates, direction(design));
+    }
+
+    private static DatasetRecipe defaults(double[] rates, double[] risk) {
         return single("defaults", "defaulted", (borrower, noise, _) -> {
             double status = Borrower.percentile(0.6 * borrower.score(risk) + 0.8 * noise.nextGaussian());
             return status < rates[borrower.lender()] ? 1 : 0;
@@ -48,10 +62,18 @@ final class Outcomes {
         return new DatasetRecipe(dataset, List.of(new Column(column, recipe)));
     }
 
-    /** Loadings of length one, so that a borrower's score on them is standard normal. */
     private static double[] direction(SplittableRandom design) {
+        return direction(design, 1);
+    }
+
+    /**
+     * Loadings of length one, so that a borrower's score on them is standard normal.
+     *
+     * @param decay how strong each factor tends to be, against the one before it
+     */
+    static double[] direction(SplittableRandom design, double decay) {
         double[] loadings = new double[Borrower.FACTORS];
-        Arrays.setAll(loadings, _ -> design.nextGaussian());
+        Arrays.setAll(loadings, f -> Math.pow(decay, f) * design.nextGaussian());
         double length = Math.sqrt(Arrays.stream(loadings).map(x -> x * x).sum());
         return Arrays.stream(loadings).map(x -> x / length).toArray();
     }
