@@ -40,7 +40,7 @@ public final class JavaCommand {
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=inline,jdk.internal.foreign.AbstractMemorySegmentImpl::asSlice*",
             "-XX:CompileCommand=inline,jdk.internal.foreign.NativeMemorySegmentImpl::dup",
-            "-XX:CompileCommand=inline,org.larkspur.kernels.path.BatchProducts::addBlock",
+            "-XX:CompileCommand=inline,org.larkspur.kernels.path.BatchProducts::block",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.Lanes::*",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.*::at",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.RowPanel::window",

@@ -2,11 +2,9 @@ package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.BatchProducts.HEIGHT;
 import static org.larkspur.kernels.path.BatchProducts.LANES;
-import static org.larkspur.kernels.path.BatchProducts.MANY_REGISTERS;
 import static org.larkspur.kernels.path.BatchProducts.WIDTH;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.scan.Lanes;
@@ -29,7 +27,7 @@ final class Basis {
         rank = shape.rank();
         width = shape.width();
         int lanes = (rank + (LANES - 1) / 2) / LANES * LANES;
-        inBlocks = lanes > LANES || MANY_REGISTERS ? Math.min(rank, lanes) : 0;
+        inBlocks = lanes > LANES ? Math.min(rank, lanes) : 0;
         starts = IntStream.iterate(
                         0, first -> first < inBlocks, first -> first + (lanes - first == 4 * LANES ? 2 * LANES : WIDTH))
                 .toArray();
@@ -70,9 +68,11 @@ final class Basis {
             int lanes = Lanes.padded(sizeOf(block));
             int top = starts[block] * width;
             for (int row = 0; row < rows; row += HEIGHT) {
-                Arrays.fill(sums, 0, HEIGHT * lanes, 0);
-                BatchProducts.add(
-                        lanes / LANES, design, row * ROWS, ROWS * ROWS, 0, width, blocks, top, lanes, sums, 0);
+                if (lanes == WIDTH) {
+                    BatchProducts.setStrided(design, row * ROWS, ROWS * ROWS, 0, width, blocks, top, WIDTH, sums, 0);
+                } else {
+                    BatchProducts.setTwoThirds(design, row * ROWS, width, blocks, top, sums);
+                }
                 transpose(sums, sizeOf(block), lanes, out, starts[block] * ROWS + row);
             }
         }

@@ -41,7 +41,6 @@ final class BatchProducts {
     static void add(double[] factors, int height, double[] design, int rows, int width, double[] sums) {
         for (int place = 0; place < width; place += WIDTH) {
             int top = PathBatch.indexOf(place);
-            int vectors = Math.ceilDiv(width - place, LANES);
             int first = indexOf(place, heightOfSums(height));
             for (int row = 0; row < height; row += HEIGHT) {
                 int from = row * ROWS;
@@ -49,8 +48,10 @@ final class BatchProducts {
                     addOne(factors, from, rows, design, top, sums, first + from);
                 } else if (MANY_REGISTERS && height - row <= LOW) {
                     addLow(factors, from, rows, design, top, sums, first + from);
+                } else if (width - place <= LANES) {
+                    addThird(factors, from, rows, design, top, sums, first + from);
                 } else {
-                    add(vectors, factors, from, 0, 0, rows, design, top, ROWS, sums, first + from);
+                    addWhole(factors, from, 0, 0, rows, design, top, sums, first + from);
                 }
             }
         }
@@ -61,54 +62,44 @@ final class BatchProducts {
         return col / ROWS * ROWS * height + col % ROWS;
     }
 
+    /** One {@link #block} of {@code c += a %*% b}, for rows as long as a batch. */
+    static void addWhole(double[] a, int from, int strip, int first, int end, double[] b, int top, double[] c, int at) {
+        block(a, from, strip, first, end, b, top, ROWS, c, at, 3, MANY_REGISTERS, true);
+    }
+
+    /** Likewise for {@code c = a %*% b}. */
+    static void setWhole(double[] a, int from, int strip, int first, int end, double[] b, int top, double[] c, int at) {
+        block(a, from, strip, first, end, b, top, ROWS, c, at, 3, MANY_REGISTERS, false);
+    }
+
+    /** Likewise for rows of any length. */
+    static void setStrided(
+            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
+        block(a, from, strip, first, end, b, top, stride, c, at, 3, MANY_REGISTERS, false);
+    }
+
+    /** The products of a design's rows with a matrix that is two vectors wide. */
+    static void setTwoThirds(double[] design, int from, int width, double[] b, int top, double[] c) {
+        block(design, from, ROWS * ROWS, 0, width, b, top, 2 * LANES, c, 0, 2, MANY_REGISTERS, false);
+    }
+
+    private static void addThird(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
+        block(a, from, ROWS, 0, depth, b, top, ROWS, c, at, 1, MANY_REGISTERS, true);
+    }
+
+    private static void addLow(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
+        block(a, from, ROWS, 0, depth, b, top, ROWS, c, at, 3, false, true);
+    }
+
     /**
-     * One block of {@code c += a %*% b}, up to three vectors wide. Each product is summed from zero before it is added.
+     * Each product is summed from zero, in order. A site has this inlined, so that each caller's copy has only what it needs.
      *
      * @param from where the block's first row begins in the first strip of {@code a}
      * @param strip from one strip of {@code a} to the next
      * @param first the first column of {@code a} that counts, and the row of {@code b} that begins at {@code top}
      * @param stride from one row of {@code b} or {@code c} to the next
      */
-    static void add(
-            int vectors,
-            double[] a,
-            int from,
-            int strip,
-            int first,
-            int end,
-            double[] b,
-            int top,
-            int stride,
-            double[] c,
-            int at) {
-        switch (vectors) {
-            case 1 -> addThird(a, from, strip, first, end, b, top, stride, c, at);
-            case 2 -> addTwoThirds(a, from, strip, first, end, b, top, stride, c, at);
-            default -> addWhole(a, from, strip, first, end, b, top, stride, c, at);
-        }
-    }
-
-    private static void addWhole(
-            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
-        addBlock(a, from, strip, first, end, b, top, stride, c, at, 3, MANY_REGISTERS);
-    }
-
-    private static void addTwoThirds(
-            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
-        addBlock(a, from, strip, first, end, b, top, stride, c, at, 2, MANY_REGISTERS);
-    }
-
-    private static void addThird(
-            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
-        addBlock(a, from, strip, first, end, b, top, stride, c, at, 1, MANY_REGISTERS);
-    }
-
-    private static void addLow(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
-        addBlock(a, from, 0, 0, depth, b, top, ROWS, c, at, 3, false);
-    }
-
-    /** A site has this inlined, so that each caller's copy has only the sums that it needs. */
-    private static void addBlock(
+    private static void block(
             double[] a,
             int from,
             int strip,
@@ -120,7 +111,8 @@ final class BatchProducts {
             double[] c,
             int at,
             int vectors,
-            boolean tall) {
+            boolean tall,
+            boolean adds) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero;
         DoubleVector s10 = zero, s11 = zero, s12 = zero;
@@ -174,47 +166,51 @@ final class BatchProducts {
                 s72 = vectors > 2 ? x.fma(b2, s72) : s72;
             }
         }
-        s00.add(DoubleVector.fromArray(SPECIES, c, at)).intoArray(c, at);
-        s10.add(DoubleVector.fromArray(SPECIES, c, at + stride)).intoArray(c, at + stride);
-        s20.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride)).intoArray(c, at + 2 * stride);
-        s30.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride)).intoArray(c, at + 3 * stride);
+        (adds ? s00.add(DoubleVector.fromArray(SPECIES, c, at)) : s00).intoArray(c, at);
+        (adds ? s10.add(DoubleVector.fromArray(SPECIES, c, at + stride)) : s10).intoArray(c, at + stride);
+        (adds ? s20.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride)) : s20).intoArray(c, at + 2 * stride);
+        (adds ? s30.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride)) : s30).intoArray(c, at + 3 * stride);
         if (tall) {
-            s40.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride)).intoArray(c, at + 4 * stride);
-            s50.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride)).intoArray(c, at + 5 * stride);
-            s60.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride)).intoArray(c, at + 6 * stride);
-            s70.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride)).intoArray(c, at + 7 * stride);
+            (adds ? s40.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride)) : s40).intoArray(c, at + 4 * stride);
+            (adds ? s50.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride)) : s50).intoArray(c, at + 5 * stride);
+            (adds ? s60.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride)) : s60).intoArray(c, at + 6 * stride);
+            (adds ? s70.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride)) : s70).intoArray(c, at + 7 * stride);
         }
         if (vectors > 1) {
-            s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)).intoArray(c, at + LANES);
-            s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)).intoArray(c, at + stride + LANES);
-            s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)).intoArray(c, at + 2 * stride + LANES);
-            s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)).intoArray(c, at + 3 * stride + LANES);
+            (adds ? s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)) : s01).intoArray(c, at + LANES);
+            (adds ? s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)) : s11)
+                    .intoArray(c, at + stride + LANES);
+            (adds ? s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)) : s21)
+                    .intoArray(c, at + 2 * stride + LANES);
+            (adds ? s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)) : s31)
+                    .intoArray(c, at + 3 * stride + LANES);
             if (tall) {
-                s41.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + LANES))
+                (adds ? s41.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + LANES)) : s41)
                         .intoArray(c, at + 4 * stride + LANES);
-                s51.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + LANES))
+                (adds ? s51.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + LANES)) : s51)
                         .intoArray(c, at + 5 * stride + LANES);
-                s61.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + LANES))
+                (adds ? s61.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + LANES)) : s61)
                         .intoArray(c, at + 6 * stride + LANES);
-                s71.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + LANES))
+                (adds ? s71.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + LANES)) : s71)
                         .intoArray(c, at + 7 * stride + LANES);
             }
         }
         if (vectors > 2) {
-            s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)).intoArray(c, at + 2 * LANES);
-            s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)).intoArray(c, at + stride + 2 * LANES);
-            s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES))
+            (adds ? s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)) : s02).intoArray(c, at + 2 * LANES);
+            (adds ? s12.add(DoubleVector.fromArray(SPECIES, c, at + stride + 2 * LANES)) : s12)
+                    .intoArray(c, at + stride + 2 * LANES);
+            (adds ? s22.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + 2 * LANES)) : s22)
                     .intoArray(c, at + 2 * stride + 2 * LANES);
-            s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES))
+            (adds ? s32.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + 2 * LANES)) : s32)
                     .intoArray(c, at + 3 * stride + 2 * LANES);
             if (tall) {
-                s42.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + 2 * LANES))
+                (adds ? s42.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + 2 * LANES)) : s42)
                         .intoArray(c, at + 4 * stride + 2 * LANES);
-                s52.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + 2 * LANES))
+                (adds ? s52.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + 2 * LANES)) : s52)
                         .intoArray(c, at + 5 * stride + 2 * LANES);
-                s62.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + 2 * LANES))
+                (adds ? s62.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + 2 * LANES)) : s62)
                         .intoArray(c, at + 6 * stride + 2 * LANES);
-                s72.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + 2 * LANES))
+                (adds ? s72.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + 2 * LANES)) : s72)
                         .intoArray(c, at + 7 * stride + 2 * LANES);
             }
         }

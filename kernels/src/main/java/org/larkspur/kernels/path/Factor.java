@@ -41,25 +41,43 @@ final class Factor {
                 }
             }
         }
+        Arrays.setAll(starts, block -> Math.min(starts[block], ends[block]));
     }
 
     /** Writes some rows of the product to the start of {@code out}. The first of them begins a block. */
     void times(double[] values, int firstRow, int rows, double[] out) {
-        Arrays.fill(out, 0, BatchProducts.paddedHeight(rows) * ROWS, 0);
-        addProduct(values, ROWS, firstRow, rows, out);
-    }
-
-    /** Likewise, but adds them, and for rows of any length in whole blocks. */
-    void addProduct(double[] values, int stride, int firstRow, int rows, double[] out) {
         for (int row = 0; row < rows; row += HEIGHT) {
             int first = starts[(firstRow + row) / HEIGHT];
             int end = ends[(firstRow + row) / HEIGHT];
             int from = (firstRow + row) * ROWS;
-            for (int col = 0; first < end && col < stride; col += WIDTH) {
-                int top = first * stride + col;
-                BatchProducts.add(
-                        3, strips, from, height * ROWS, first, end, values, top, stride, out, row * stride + col);
+            for (int col = 0; col < ROWS; col += WIDTH) {
+                BatchProducts.setWhole(
+                        strips, from, height * ROWS, first, end, values, first * ROWS + col, out, row * ROWS + col);
             }
         }
+    }
+
+    /** Likewise, but adds one block of rows. */
+    void addBlock(double[] values, int row, double[] out) {
+        int first = starts[row / HEIGHT];
+        for (int col = 0; col < ROWS; col += WIDTH) {
+            BatchProducts.addWhole(
+                    strips, row * ROWS, height * ROWS, first, ends[row / HEIGHT], values, first * ROWS + col, out, col);
+        }
+    }
+
+    /** The whole product, for rows of any length in whole blocks. */
+    double[] times(double[] values, int stride) {
+        double[] out = new double[height * stride];
+        for (int row = 0; row < height; row += HEIGHT) {
+            int first = starts[row / HEIGHT];
+            int end = ends[row / HEIGHT];
+            for (int col = 0; col < stride; col += WIDTH) {
+                int top = first * stride + col;
+                BatchProducts.setStrided(
+                        strips, row * ROWS, height * ROWS, first, end, values, top, stride, out, row * stride + col);
+            }
+        }
+        return out;
     }
 }

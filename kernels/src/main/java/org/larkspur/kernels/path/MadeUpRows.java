@@ -72,8 +72,7 @@ final class MadeUpRows {
                                 * (example + EXAMPLES)
                                 * typical
                                 / (2 * EXAMPLES * lengths[row]));
-        double[] mixed = new double[EXAMPLES * stride];
-        new Factor(mixtures).addProduct(scores, stride, 0, EXAMPLES, mixed);
+        double[] mixed = new Factor(mixtures).times(scores, stride);
         double[][] examples = new double[EXAMPLES][];
         double[] one = new double[stride];
         for (int example = 0; example < EXAMPLES; example++) {

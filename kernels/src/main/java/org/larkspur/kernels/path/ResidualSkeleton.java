@@ -129,15 +129,8 @@ final class ResidualSkeleton {
 
     /** The sums at every point, from those under the coefficients. */
     double[] spread(ProductSums ofCoefficients, int stride) {
-        double[] sums = new double[BatchProducts.paddedHeight(curves.rows()) * stride];
-        new Factor(curves)
-                .addProduct(
-                        Cellwise.tabulate(rank(), stride, ofCoefficients::sum).values(),
-                        stride,
-                        0,
-                        curves.rows(),
-                        sums);
-        return sums;
+        return new Factor(curves)
+                .times(Cellwise.tabulate(rank(), stride, ofCoefficients::sum).values(), stride);
     }
 
     /** One thread's fit of one batch after another. */
@@ -162,7 +155,7 @@ final class ResidualSkeleton {
                 for (int curve = first; curve < end; curve++) {
                     System.arraycopy(misses, nodes[curve] * ROWS, fitted, (curve - first) * ROWS, ROWS);
                 }
-                atNodes.addProduct(coefficients, ROWS, first, HEIGHT, fitted);
+                atNodes.addBlock(coefficients, first, fitted);
                 for (int curve = end - 1; curve >= first; curve--) {
                     for (int row = 0; row < ROWS; row += 6 * LANES) {
                         substitute(curve, end, row);
