@@ -17,15 +17,16 @@ class LoanData:
     folder: Path
 
     @staticmethod
-    def generate(folder: Path, rows: int, seed: int, pooled=True, missing=0.0) -> "LoanData":
+    def generate(folder: Path, rows: int, seed: int, pooled=True, missing=0.0, book="dense") -> "LoanData":
         """Keeps what the folder holds if it was made with the same rows and seed, and has what is asked for."""
         data, label = LoanData(Path(folder)), {"rows": rows, "seed": seed} | ({"missing": missing} if missing else {})
+        label |= {"book": book} if book != "dense" else {}
         marker = data.folder / "generated.json"
         if marker.exists() and json.loads(marker.read_text()) == label and (data.pooled.exists() or not pooled):
             return data
         marker.unlink(missing_ok=True)
         shutil.rmtree(data.pooled, ignore_errors=True)
-        options = ["--rows", rows, "--seed", seed, "--missing", missing, "--out", data.sites]
+        options = ["--book", book, "--rows", rows, "--seed", seed, "--missing", missing, "--out", data.sites]
         larkspur("generate", *options, *(["--npy", data.pooled] if pooled else []))
         marker.write_text(json.dumps(label))
         return data

@@ -16,6 +16,7 @@ from .jobs import Job, Logistic
 from .mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from .plot import plot_of_waits
 from .pooled import pooled_batch
+from .tape import TooFewRows, on_tape
 
 GATE_ROWS = 50
 TROUBLES_SHOWN = 10
@@ -26,6 +27,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("--rows", type=int, default=2_100_000, help="the stand-in has 2100000, and the mixes need about 200000")
     add("--seed", type=int, default=1, help="decides the data and the jobs")
+    add("--book", choices=("dense", "tape"), default="dense", help="tape has cents, counts, flags, gaps and few defaults")
     add("--mix", choices=(*MIXES, CLEANED), default="burst")
     add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
     add("--iterations", type=int, default=300, help="of each logistic job")
@@ -44,6 +46,8 @@ def parse_options() -> argparse.Namespace:
     options.jobs = options.jobs or (80 if options.mix == "descent" else 200)
     if options.jobs < 3 or options.iterations < 1:
         parser.error("it takes at least 3 jobs and 1 iteration")
+    if options.book == "tape" and options.mix == CLEANED:
+        parser.error("on the tape every mix fills gaps, so take another mix")
     if not all("=" in each for each in options.force):
         parser.error("--force takes a choice and its alternative, such as loops=step")
     options.force = dict(each.split("=", 1) for each in options.force)
@@ -61,11 +65,17 @@ def fewest_rows_at_gate(data: LoanData, jobs: list[Job]) -> int:
 
 def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     arrivals = mix(options.mix, options.seed, options.jobs, options.iterations)
-    jobs = [arrival.job for arrival in arrivals]
     print("generating the data ...", flush=True)
     missing = MISSING_SHARE if options.mix == CLEANED else 0
-    data = LoanData.generate(options.data or scratch / "data", options.rows, options.seed, missing=missing)
-    if fewest_rows_at_gate(data, jobs) < GATE_ROWS:
+    folder = options.data or scratch / "data"
+    data = LoanData.generate(folder, options.rows, options.seed, missing=missing, book=options.book)
+    if options.book == "tape":
+        try:
+            arrivals = on_tape(arrivals, data, options.seed)
+        except TooFewRows as problem:
+            sys.exit(f"larkspur bench: with {options.rows} rows, {problem}")
+    jobs = [arrival.job for arrival in arrivals]
+    if options.book == "dense" and fewest_rows_at_gate(data, jobs) < GATE_ROWS:
         sys.exit(f"larkspur bench: {options.rows} rows leave some lender under {GATE_ROWS} defaults in a cohort")
     print("running the pooled batch ...", flush=True)
     pooled = pooled_batch(data, jobs, reuse=options.skip_pooled)
@@ -81,7 +91,8 @@ def main() -> int:
     options = parse_options()
     with tempfile.TemporaryDirectory(prefix="larkspur-bench-") as scratch:
         result = benchmark(options, Path(scratch))
-    setting = {name: getattr(options, name) for name in ("mix", "rows", "seed", "jobs", "iterations", "coordinators")}
+    names = ("book", "mix", "rows", "seed", "jobs", "iterations", "coordinators")
+    setting = {name: getattr(options, name) for name in names}
     setting |= options.force
     if options.json:
         options.json.write_text(json.dumps({"setting": setting, **result}, indent=1))

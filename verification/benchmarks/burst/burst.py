@@ -88,12 +88,14 @@ class _Analyst:
     def __init__(self, api: Api, arrival: Arrival, force: dict | None):
         self.api, self.arrival, self.force = api, arrival, force or {}
         self._submission = submission(arrival.job)
+        lenders = arrival.job.design.lenders
+        self._sites = {"sites": [f"lender-{number:02}" for number in lenders]} if lenders else {}
         self.job_id, self.finished = None, False
 
     def run(self, clock: _Clock, timeout: float) -> Outcome:
         clock.wait_until(self.arrival.at)
         try:
-            reply = self.api.submit(*self._submission, force=self.force)
+            reply = self.api.submit(*self._submission, force=self.force, **self._sites)
             self.job_id = reply.body.get("id")
             job = self.api.wait(self.job_id, timeout) if reply.status == 202 else {"state": "FAILED", **reply.body}
         finally:

@@ -12,7 +12,7 @@ import numpy as np
 
 from ...harness.data import LoanData
 from .cohorts import Cohort
-from .jobs import DENSE_COLUMNS
+from .jobs import DENSE_COLUMNS, Preparation
 
 COPY_ROWS = 256
 
@@ -24,8 +24,27 @@ class Slice:
         self._loans, self._margins, self._defaults = (
             np.array(data[name][rows]) for name in ("loans", "margins", "defaults")
         )
+        self._lender = np.array(data["lender"][rows, 0])
+        self._tamed = {}
         self._space = np.ones(len(self._loans) * (DENSE_COLUMNS + 1))
         self._points, self._sums = points, sums
+
+    def _held_by(self, lenders: tuple[int, ...]) -> np.ndarray:
+        return np.isin(self._lender, lenders) | (not lenders)
+
+    def known_sums(self, lenders: tuple[int, ...], preparation: Preparation) -> np.ndarray:
+        """Rows: how many of these lenders' cells in each dense column are not missing, and their sum once tamed."""
+        dense = self._tamed_by(preparation)
+        known = ~np.isnan(dense) & self._held_by(lenders)[:, None]
+        return np.vstack([known.sum(axis=0), dense.sum(axis=0, where=known)])
+
+    def _tamed_by(self, preparation: Preparation) -> np.ndarray:
+        """Once for all the jobs. Gaps stay."""
+        if preparation.tail not in self._tamed:
+            dense = self._loans[:, :DENSE_COLUMNS]
+            tamed = np.log(1 + dense) if preparation.tail == "log" else np.minimum(dense, preparation.caps)
+            self._tamed[preparation.tail] = tamed
+        return self._tamed[preparation.tail]
 
     def present_sums(self) -> np.ndarray:
         """Rows: how many cells of each dense column are not missing, their sum, and the sum of their squares."""
@@ -37,13 +56,16 @@ class Slice:
         np.copyto(dense, means, where=np.isnan(dense))
         np.clip(dense, means - reach, means + reach, out=dense)
 
-    def select(self, cohort: Cohort, columns: list[int]) -> None:
-        """The working matrix becomes the cohort's rows of these columns, and a column of ones."""
-        self._rows = np.flatnonzero(cohort.mask(self._loans))
+    def select(self, cohort: Cohort, columns: list[int], lenders=(), preparation=None, fills=None) -> None:
+        """The working matrix becomes the cohort's rows of these columns, and a column of ones. Gaps get `fills`."""
+        self._rows = np.flatnonzero(cohort.mask(self._loans) & self._held_by(lenders))
         self._x = self._space[: len(self._rows) * (len(columns) + 1)].reshape(len(self._rows), len(columns) + 1)
         runs = np.split(np.arange(len(columns)), np.flatnonzero(np.diff(columns) != 1) + 1)
+        cells = self._tamed_by(preparation) if preparation else self._loans
         for first in range(0, len(self._rows), COPY_ROWS):
-            source, target = self._loans[self._rows[first : first + COPY_ROWS]], self._x[first : first + COPY_ROWS]
+            source, target = cells[self._rows[first : first + COPY_ROWS]], self._x[first : first + COPY_ROWS]
+            if preparation:
+                np.copyto(source, fills, where=np.isnan(source))
             for run in runs:
                 target[:, run[0] : run[-1] + 1] = source[:, columns[run[0]] : columns[run[-1]] + 1]
             target[:, -1] = 1

@@ -1,11 +1,20 @@
 """What each job computes, and in which style its analyst writes it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .cohorts import Cohort
 
 DENSE_COLUMNS = 360
 WINSORISED_DEVIATIONS = 3
+
+
+@dataclass(frozen=True)
+class Preparation:
+    """What is done to a loan tape's columns first, over all the rows of the job's lenders."""
+
+    fill: str  # of gaps: zero, or the mean of the column once its tail is tamed
+    tail: str  # log, which takes log(1 + x), or cap
+    caps: tuple[float, ...] = field(repr=False)  # one for each dense column
 
 
 @dataclass(frozen=True)
@@ -18,6 +27,8 @@ class Design:
     intercept: bool
     selection: str  # removeEmpty, weights (a 0/1 factor in each sum) or zeroed (rows multiplied by it)
     cleaned: bool = False  # the dense columns are first imputed with their means over all rows, and then winsorised
+    preparation: Preparation | None = None
+    lenders: tuple[int, ...] = ()  # those that the job names, counted from 1; without any, all of them
 
     @property
     def columns(self) -> list[int]:

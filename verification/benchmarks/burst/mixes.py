@@ -52,9 +52,9 @@ def _pca(pairs, random: Random) -> list[Job]:
             Pca,
             _designs(pairs, random, intercept=[False]),
             _styles(count, random, carried=[False]),
-            _deal([2, 3, 4, 5, 6], count, random),
-            _deal(["rows", "rows", "product"], count, random),
-            _deal(["rev", "order", "svd"], count, random),
+            deal([2, 3, 4, 5, 6], count, random),
+            deal(["rows", "rows", "product"], count, random),
+            deal(["rev", "order", "svd"], count, random),
         )
     )
 
@@ -65,9 +65,9 @@ def _logistic(pairs, iterations: int, random: Random, plain: bool) -> list[Job]:
     choices = zip(
         _designs(pairs, random, intercept=[True, True, True, False]),
         _styles(count, random, carried=rarely),
-        _deal(["descent"] if plain else ["descent", "descent", "decay", "momentum", "nesterov"], count, random),
-        _deal(rarely, count, random),
-        _deal([True, False, False, False], count, random),
+        deal(["descent"] if plain else ["descent", "descent", "decay", "momentum", "nesterov"], count, random),
+        deal(rarely, count, random),
+        deal([True, False, False, False], count, random),
     )
     return [
         Logistic(
@@ -89,9 +89,9 @@ def _logistic(pairs, iterations: int, random: Random, plain: bool) -> list[Job]:
 def _designs(pairs: list[tuple[Cohort, tuple]], random: Random, intercept: list[bool]) -> list[Design]:
     count = len(pairs)
     choices = zip(
-        _deal([True, False, False], count, random),
-        _deal(intercept, count, random),
-        _deal(["removeEmpty", "removeEmpty", "weights", "zeroed"], count, random),
+        deal([True, False, False], count, random),
+        deal(intercept, count, random),
+        deal(["removeEmpty", "removeEmpty", "weights", "zeroed"], count, random),
     )
     return [Design(*pair, *choice) for pair, choice in zip(pairs, choices)]
 
@@ -100,10 +100,10 @@ def _styles(count: int, random: Random, carried: list[bool]) -> list[Style]:
     return list(
         map(
             Style,
-            _deal(["t(X)", "t(X)", "Xt", "t(r)"], count, random),
-            _deal(["while", "for"], count, random),
-            _deal([True, False], count, random),
-            _deal(carried, count, random),
+            deal(["t(X)", "t(X)", "Xt", "t(r)"], count, random),
+            deal(["while", "for"], count, random),
+            deal([True, False], count, random),
+            deal(carried, count, random),
         )
     )
 
@@ -120,7 +120,7 @@ def _column_ranges(count: int, random: Random) -> list[tuple]:
     return list(chosen)
 
 
-def _deal(options: list, count: int, random: Random) -> list:
+def deal(options: list, count: int, random: Random) -> list:
     hand = [options[i % len(options)] for i in range(count)]
     random.shuffle(hand)
     return hand

@@ -11,6 +11,7 @@ import sys
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Callable
 
@@ -20,7 +21,7 @@ from ...harness.command import ROOT
 from ...harness.data import LoanData
 from .cohorts import Cohort
 from .cores import Cores, Slice
-from .jobs import DENSE_COLUMNS, WINSORISED_DEVIATIONS, Design, Job, Logistic, Pca, Ridge
+from .jobs import DENSE_COLUMNS, WINSORISED_DEVIATIONS, Design, Job, Logistic, Pca, Preparation, Ridge
 from .usage import machine_seconds
 
 BLOCK_ROWS = (64, 96, 192, 384, 768)
@@ -74,9 +75,10 @@ def _python(args: list, settings: dict, stdin=b"") -> bytes:
 class _Selected:
     """One cohort, gathered on the cores. A job's design is an affine map of its columns, so jobs can share them."""
 
-    def __init__(self, cores: Cores, cohort: Cohort, jobs: list[Job]):
+    def __init__(self, cores: Cores, jobs: list[Job], fills: np.ndarray):
         self.columns = sorted({column for job in jobs for column in job.design.columns})
-        cores.each(Slice.select, cohort, self.columns)
+        shared = jobs[0].design
+        cores.each(Slice.select, shared.cohort, self.columns, shared.lenders, shared.preparation, fills)
         self.sums, self.with_margins, self.with_defaults, squares = sum(cores.each(Slice.column_sums))
         self.n = self.sums[-1]
         self.means = self.sums / self.n
@@ -142,11 +144,19 @@ def _logistic(jobs: list[Logistic], cohort: _Selected, cores: Cores, block_rows:
 
 def pooled_answers(cores: Cores, jobs: list[Job], block_rows: Callable[[int], int]) -> list[dict]:
     """`block_rows` says how many rows to take at a time, for a stack of so many jobs."""
+
+    @cache
+    def fills(lenders: tuple[int, ...], preparation: Preparation | None) -> np.ndarray:
+        if not preparation or preparation.fill == "zero":
+            return np.zeros(DENSE_COLUMNS)
+        counts, sums = sum(cores.each(Slice.known_sums, lenders, preparation))
+        return sums / counts
+
     by_cohort, answers = defaultdict(list), {}
     for job in jobs:
-        by_cohort[job.design.cohort].append(job)
-    for cohort, members in by_cohort.items():
-        selected = _Selected(cores, cohort, members)
+        by_cohort[job.design.cohort, job.design.lenders, job.design.preparation].append(job)
+    for (_, lenders, preparation), members in by_cohort.items():
+        selected = _Selected(cores, members, fills(lenders, preparation))
         answers |= {job: _ridge(job, selected) for job in members if isinstance(job, Ridge)}
         answers |= {job: _pca(job, selected) for job in members if isinstance(job, Pca)}
         stack = sorted((job for job in members if isinstance(job, Logistic)), key=lambda job: not job.monitored)

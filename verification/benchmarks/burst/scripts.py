@@ -59,12 +59,27 @@ def _weighted(design: Design, rows: str) -> str:
     return f"({rows} * inside)" if _masked(design) and design.selection == "weights" else rows
 
 
+def _prepared(design: Design) -> list[str]:
+    if not (preparation := design.preparation):
+        return []
+    lines = ["X = replace(target = X, pattern = NaN, replacement = 0)"]
+    if preparation.tail == "log":
+        lines.append("X = log(1 + X)")
+    else:
+        caps = " ".join(f"{preparation.caps[column]:.10g}" for column in design.columns)
+        lines += [f'caps = matrix("{caps}", rows = 1, cols = ncol(X))', "X = min(X, caps)"]
+    if preparation.fill == "mean":
+        means = ["means = colSums(X) / (nrow(X) - colSums(gaps))", "X = X + gaps * means"]
+        lines = ["gaps = is.nan(X)", *lines, *means]
+    return lines
+
+
 def _design(design: Design, labelled: bool) -> list[str]:
     """Defines X, n, and where they apply y and inside."""
     parts = [f"{'features' if design.cleaned else 'loans'}[, {first}:{last}]" for first, last in design.ranges]
     lines = ["loans = read($X)"] + CLEANING * design.cleaned
     lines.append(f"X = {parts[0]}" if len(parts) == 1 else f"X = cbind({', '.join(parts)})")
-    lines += ["y = read($Y)"] * labelled
+    lines += _prepared(design) + ["y = read($Y)"] * labelled
     tall = ["X"] + ["y"] * labelled
     masked = _masked(design)
     if design.cohort.conditions:

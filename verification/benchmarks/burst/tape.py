@@ -1,0 +1,77 @@
+"""A mix's jobs as analysts would put them to a loan tape.
+
+They fill its gaps, tame its tails, and standardize, since its columns run from flags to millions. They also leave out
+what the disclosure rules would refuse. Real analysts learn that from refusals, and these read it off the pooled copy.
+"""
+
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+
+from ...harness.data import LoanData
+from .cohorts import Cohort
+from .jobs import DENSE_COLUMNS, Job, Pca, Preparation
+from .mixes import Arrival, deal
+
+PREPARATIONS = (("zero", "log"), ("zero", "cap"), ("mean", "cap"))
+
+# A table of moments may withhold a cell with up to 99 terms.
+FEWEST_TERMS = 100
+FEWEST_DEFAULTS = 50
+
+# Pairs of columns are counted in each lender's first rows only. A pair that is rarer than that is of no use to a PCA.
+ROWS_SAMPLED = 20_000
+
+
+class TooFewRows(Exception):
+    pass
+
+
+def on_tape(arrivals: list[Arrival], data: LoanData, seed: int) -> list[Arrival]:
+    screens = {cohort: _Screen(data, cohort) for cohort in {arrival.job.design.cohort for arrival in arrivals}}
+    caps = _caps(data["loans"])
+    hands = deal([Preparation(fill, tail, caps) for fill, tail in PREPARATIONS], len(arrivals), Random(seed))
+    return [
+        replace(arrival, job=screens[arrival.job.design.cohort].fitted(arrival.job, preparation))
+        for arrival, preparation in zip(arrivals, hands, strict=True)
+    ]
+
+
+def _caps(loans: np.ndarray) -> tuple[float, ...]:
+    """As a team would agree on them: the 99th percentile of the cells that are not zero, to two digits."""
+    sample = loans[:: 1 + len(loans) // ROWS_SAMPLED, :DENSE_COLUMNS]
+    return tuple(float(f"{cap:.2g}") for cap in np.nanpercentile(np.where(sample > 0, sample, np.nan), 99, axis=0))
+
+
+class _Screen:
+    """The lenders that have enough defaults in a cohort, and the columns that are common enough at all of those."""
+
+    def __init__(self, data: LoanData, cohort: Cohort) -> None:
+        lender, inside = data["lender"][:, 0].astype(int), cohort.mask(data["loans"])
+        defaults = np.bincount(lender, data["defaults"][:, 0] * inside)
+        self._lenders = tuple(np.flatnonzero(defaults >= FEWEST_DEFAULTS).tolist())
+        if not self._lenders:
+            raise TooFewRows(f"no lender has {FEWEST_DEFAULTS} defaults where {cohort.dml()}")
+        self._common, self._countable, self._paired = np.ones((3, DENSE_COLUMNS), dtype=bool)
+        for each in self._lenders:
+            first, end = np.searchsorted(lender, [each, each + 1])
+            cells = data["loans"][first:end, :DENSE_COLUMNS]
+            gaps = np.isnan(cells)
+            filled = (~gaps & (cells != 0))[inside[first:end]]
+            self._common &= filled.sum(axis=0) >= FEWEST_TERMS
+            self._countable &= ~gaps.any(axis=0) | (gaps.sum(axis=0) >= FEWEST_TERMS)
+            sample = filled[:ROWS_SAMPLED].astype(np.float32)
+            pairs = sample.T @ sample
+            for column in np.argsort(pairs.diagonal(), kind="stable"):
+                self._paired[column] &= (pairs[column, self._paired] >= FEWEST_TERMS).all()
+
+    def fitted(self, job: Job, preparation: Preparation) -> Job:
+        """A mean needs the count of the gaps, and a PCA every cell of X'X."""
+        usable = self._common & (self._countable | (preparation.fill == "zero"))
+        usable &= self._paired | (not isinstance(job, Pca))
+        columns = np.array([column + 1 for column in job.design.columns if usable[column]])
+        runs = np.split(columns, np.flatnonzero(np.diff(columns) != 1) + 1)
+        ranges = tuple((int(run[0]), int(run[-1])) for run in runs)
+        design = replace(job.design, ranges=ranges, standardized=True, preparation=preparation, lenders=self._lenders)
+        return replace(job, design=design)
