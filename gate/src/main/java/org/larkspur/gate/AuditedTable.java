@@ -15,7 +15,13 @@ public final class AuditedTable {
     final BitSet faultyColumns;
     private final boolean inRange;
     private final MomentSide side;
+    private final MomentSide rightSide;
     private final Cleared release;
+
+    /** The cells that changed when the table was moved to its fitted pivots, which mostly are few, and what the pass left in them. */
+    private final BitSet moved = new BitSet();
+
+    private final double[] beforeMove;
 
     /**
      * @param unshifted for operands that shift a dataset's columns, the release of the same table without the shifts.
@@ -25,6 +31,14 @@ public final class AuditedTable {
         release = release(audit, unshifted);
         table = audit.table();
         side = audit.sums().left();
+        rightSide = audit.sums().right();
+        double[] summed = audit.sums().cells().values();
+        for (int cell = 0; cell < summed.length; cell++) {
+            if (Double.compare(summed[cell], table.cells().values()[cell]) != 0) {
+                moved.set(cell);
+            }
+        }
+        beforeMove = moved.stream().mapToDouble(cell -> summed[cell]).toArray();
         weights = audit.sums().weights();
         faultyColumns = audit.faultyColumns();
         int cols = table.cells().cols();
@@ -38,6 +52,19 @@ public final class AuditedTable {
         return side;
     }
 
+    /** The sums as the pass left them, to which appended rows can be added. The total needs an audit of its own. */
+    public MomentSums sums() {
+        double[] cells = table.cells().values().clone();
+        for (int cell = moved.nextSetBit(0), i = 0; cell >= 0; cell = moved.nextSetBit(cell + 1)) {
+            cells[cell] = beforeMove[i++];
+        }
+        return new MomentSums(
+                side,
+                rightSide,
+                weights,
+                new Matrix(table.cells().rows(), table.cells().cols(), cells));
+    }
+
     public Cleared release() {
         return release;
     }
@@ -49,9 +76,12 @@ public final class AuditedTable {
     /** The memory of this table and of its release, which share their cells if nothing was withheld. */
     public int bytes() {
         return (release.withholds() ? 2 : 1)
-                * Double.BYTES
-                * table.cells().rows()
-                * (table.cells().cols() + 6);
+                        * Double.BYTES
+                        * table.cells().rows()
+                        * (table.cells().cols() + 6)
+                + Double.BYTES * beforeMove.length
+                + moved.size() / Byte.SIZE
+                + (rightSide == side ? 0 : 8 * Double.BYTES * table.cells().cols());
     }
 
     private static Cleared release(MomentAudit audit, Optional<MomentTable> unshifted) {

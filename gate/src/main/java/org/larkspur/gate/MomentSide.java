@@ -1,5 +1,6 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
 import org.larkspur.kernels.gram.ColumnProfile;
 
 /**
@@ -12,6 +13,16 @@ public record MomentSide(ColumnProfile profile, double[] pivots, double[] sums) 
     /** The index of the column of ones, and so the number of the others. */
     public int ones() {
         return sums.length - 1;
+    }
+
+    /** With other rows, which were summed about the same pivots. */
+    MomentSide plus(MomentSide other) {
+        ColumnProfile both = new ColumnProfile(sums.length);
+        both.merge(profile);
+        both.merge(other.profile);
+        double[] totals = new double[sums.length];
+        Arrays.setAll(totals, col -> sums[col] + other.sums[col]);
+        return new MomentSide(both, pivots, totals);
     }
 
     /** The rows whose weight is not zero. */

@@ -1,5 +1,6 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
 import org.larkspur.algebra.Matrix;
 
 /**
@@ -9,6 +10,21 @@ import org.larkspur.algebra.Matrix;
 public record MomentSums(MomentSide left, MomentSide right, WeightProfile weights, Matrix cells) {
     public boolean symmetric() {
         return left == right;
+    }
+
+    /** With the sums of other rows, which were taken about the same pivots. Neither is changed. */
+    public MomentSums plus(MomentSums other) {
+        MomentSide bothLeft = left.plus(other.left);
+        WeightProfile bothWeights = new WeightProfile();
+        bothWeights.merge(weights);
+        bothWeights.merge(other.weights);
+        double[] both = new double[cells.values().length];
+        Arrays.setAll(both, cell -> cells.values()[cell] + other.cells.values()[cell]);
+        return new MomentSums(
+                bothLeft,
+                symmetric() ? bothLeft : right.plus(other.right),
+                bothWeights,
+                new Matrix(cells.rows(), cells.cols(), both));
     }
 
     /** The cell about other pivots. */

@@ -24,6 +24,7 @@ import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
 
 /** What a site's operator does to it. Whoever can read the site's secret may publish; nobody else can. */
 public final class SiteAdmin {
@@ -31,6 +32,9 @@ public final class SiteAdmin {
 
     /** A request is the folder's absolute path, with this in front if rows may be dropped. */
     static final String ALLOWING_DROPS = DroppedRows.FLAG + " ";
+
+    /** Or with this, if its rows are to be added to those that are served. */
+    static final String APPENDING = SiteStore.APPEND_FLAG + " ";
 
     private static final Duration RETRY = Duration.ofMillis(200);
     /** A site that was started a moment ago has not opened its port yet. */
@@ -45,8 +49,16 @@ public final class SiteAdmin {
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
     public static Published publish(SiteConfig config, Path folder, DroppedRows drops) throws IOException {
-        String request = (drops == DroppedRows.ALLOW ? ALLOWING_DROPS : "")
-                + folder.toAbsolutePath().normalize();
+        return send(config, drops == DroppedRows.ALLOW ? ALLOWING_DROPS : "", folder);
+    }
+
+    /** The same, for a folder of rows that are to be added to the site's datasets. */
+    public static Published append(SiteConfig config, Path folder) throws IOException {
+        return send(config, APPENDING, folder);
+    }
+
+    private static Published send(SiteConfig config, String flag, Path folder) throws IOException {
+        String request = flag + folder.toAbsolutePath().normalize();
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
         while (true) {
             try {

@@ -94,10 +94,7 @@ final class SiteHttp implements AutoCloseable {
         }
         try {
             SiteStore store = running.get().store();
-            Published published = body.startsWith(SiteAdmin.ALLOWING_DROPS)
-                    ? store.publishAndReport(
-                            Path.of(body.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW)
-                    : store.publishAndReport(Path.of(body), DroppedRows.REFUSE);
+            Published published = carryOut(body, store);
             if (!awaitConfirmation(store)) {
                 return new Reply(
                         HttpURLConnection.HTTP_GATEWAY_TIMEOUT,
@@ -111,6 +108,16 @@ final class SiteHttp implements AutoCloseable {
         } catch (IOException e) {
             return new Reply(HttpURLConnection.HTTP_INTERNAL_ERROR, TEXT, e.toString());
         }
+    }
+
+    private static Published carryOut(String request, SiteStore store) throws IOException {
+        if (request.startsWith(SiteAdmin.APPENDING)) {
+            return store.append(Path.of(request.substring(SiteAdmin.APPENDING.length())));
+        } else if (request.startsWith(SiteAdmin.ALLOWING_DROPS)) {
+            return store.publishAndReport(
+                    Path.of(request.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW);
+        }
+        return store.publishAndReport(Path.of(request), DroppedRows.REFUSE);
     }
 
     private static boolean awaitConfirmation(SiteStore store) throws IOException {

@@ -80,7 +80,7 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
         return true;
     }
 
-    private KeyDigest keys() {
+    public KeyDigest keys() {
         return holdings.stream().map(Holding::keys).reduce(KeyDigest.EMPTY, KeyDigest::plus);
     }
 }

@@ -21,7 +21,7 @@ public record Schema(List<Column> columns) {
     }
 
     /** The first way in which two unequal schemas differ, in words. */
-    String differenceFrom(Schema other) {
+    public String differenceFrom(Schema other) {
         for (int i = 0; i < Math.min(size(), other.size()); i++) {
             Column mine = columns.get(i);
             Column theirs = other.columns.get(i);

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.larkspur.cli.CommandBase;
-import org.larkspur.cli.DropOption;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
+import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.TextTable;
 import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
@@ -48,13 +48,13 @@ public final class ClusterCommand extends CommandBase {
     @Command(description = "Publishes FOLDER/<dataset>.parquet or .csv as a site's new data version.")
     void publish(
             @Mixin FolderOption dir,
-            @Mixin DropOption drops,
+            @Mixin PublishOptions options,
             @Parameters(paramLabel = "SITE") String site,
             @Parameters(paramLabel = "FOLDER") Path source)
             throws IOException, InterruptedException {
         PublishVersion publication =
                 new PublishVersion(dir.folder(), dir.cluster().layout(), site);
-        Published published = publication.publish(source, drops.choice());
+        Published published = publication.publish(source, options);
         out().println(site + " now serves version " + published.version() + ".");
         out().println(published.summary());
     }

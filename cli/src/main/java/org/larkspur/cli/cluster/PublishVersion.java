@@ -8,11 +8,10 @@ import java.time.Duration;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
+import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.client.ApiClient;
-import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.source.ImportException;
-import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 
 /** {@code cluster publish}: a new data version at one site. */
@@ -26,13 +25,13 @@ record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
     }
 
     /** The site keeps copies, so the caller may write its next version over the same files. */
-    Published publish(Path source, DroppedRows drops) throws IOException, InterruptedException {
+    Published publish(Path source, PublishOptions options) throws IOException, InterruptedException {
         if (!Files.isDirectory(source)) {
             throw new CommandFailure(Exit.USAGE, source + " is not a folder");
         }
         try {
             Published published =
-                    SiteAdmin.publish(SiteConfig.read(folder.node(site).config()), source, drops);
+                    options.publish(SiteConfig.read(folder.node(site).config()), source);
             awaitAnnouncement(published.version());
             return published;
         } catch (ImportException refused) {

@@ -2,9 +2,8 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.larkspur.cli.DropOption;
+import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.Subcommand;
-import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
@@ -26,11 +25,11 @@ public final class PublishCommand extends Subcommand {
     private Path folder;
 
     @Mixin
-    private DropOption drops;
+    private PublishOptions options;
 
     @Override
     protected void run() throws IOException {
-        Published published = SiteAdmin.publish(SiteConfig.read(config), folder, drops.choice());
+        Published published = options.publish(SiteConfig.read(config), folder);
         out().println("Now serving version " + published.version() + ".");
         out().println(published.summary());
     }

@@ -27,7 +27,7 @@ public record PooledRows(DatasetName dataset, Optional<String> keys, boolean tra
         if (mine != null && theirs != null && !mine.dataset.equals(theirs.dataset)) {
             boolean keyed = mine.keys.isPresent() && theirs.keys.isPresent();
             if (!keyed || !mine.keys.equals(theirs.keys)) {
-                throw RowSet.keyMismatch(mine.dataset, theirs.dataset, keyed);
+                throw KeyMismatch.pooled(mine.dataset, theirs.dataset, keyed);
             }
         }
     }

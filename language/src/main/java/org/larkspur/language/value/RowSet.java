@@ -10,7 +10,6 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -73,7 +72,7 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
     /** Fails unless row i of one set is, for every i, the same borrower as row i of the other. */
     public void requireSame(Graph graph, RowSet other) {
         if (!base.hasKeysOf(other.base)) {
-            throw keyMismatch(base.dataset(), other.base.dataset(), base.hasKeys() && other.base.hasKeys());
+            throw KeyMismatch.between(base, other.base);
         }
         if (filters.equals(other.filters)) {
             return;
@@ -87,15 +86,6 @@ public record RowSet(FederationMap base, List<Lazy<RowExpr>> filters) {
             throw new LarkspurException(
                     ErrorCode.ROW_DATA_RELEASE, "this pairs the rows of two different cohorts by position", hint);
         }
-    }
-
-    static LarkspurException keyMismatch(DatasetName one, DatasetName other, boolean keyed) {
-        String problem =
-                keyed ? "do not have the same keys" : "cannot be joined, since some site's file has no column 'key'";
-        return new LarkspurException(
-                ErrorCode.KEY_MISMATCH,
-                "'%s' and '%s' %s".formatted(one, other, problem),
-                "Ask their owners to publish them for the same borrowers, with a key for each.");
     }
 
     private Stream<Lazy<RowExpr>> bothFilters(RowSet other) {

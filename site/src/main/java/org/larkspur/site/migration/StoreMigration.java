@@ -18,11 +18,11 @@ import org.slf4j.LoggerFactory;
 public final class StoreMigration {
     private static final Logger LOG = LoggerFactory.getLogger(StoreMigration.class);
 
-    /** Formats 1 to 3 do not state themselves, and one step takes them all. */
+    /** Formats 1 to 3 do not state themselves. */
     private static final int UNSTATED = 3;
 
     private static final List<Step> STEPS =
-            List.of(new Step(4, (settings, sourceDir) -> new TablesIntoArchive(settings, sourceDir).run()));
+            List.of(new Step(5, (settings, sourceDir) -> new TablesIntoSegments(settings, sourceDir).run()));
 
     private record Step(int reaches, Action action) {}
 

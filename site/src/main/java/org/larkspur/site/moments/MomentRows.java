@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
@@ -15,6 +16,7 @@ import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Tile;
+import org.larkspur.site.store.Table;
 
 /**
  * The operands of a table of moments, row by row, for one pass. A wide operand that is a {@link DerivedTable} is computed
@@ -27,8 +29,22 @@ final class MomentRows {
     private final List<RowExpr> judged;
     private final RowProgram program;
 
-    MomentRows(Request request, Fragment.Moments moments) {
+    private final long firstRow;
+    private final double shareWanted;
 
+    /** Counts the operands' filters on every row, though only some may be wanted: the gate judges the whole table. */
+    private final RowProgram filters;
+
+    MomentRows(Request request, Fragment.Moments moments) {
+        this(request, moments, 0);
+    }
+
+    /** @param firstRow the site's rows before this one are not wanted */
+    MomentRows(Request request, Fragment.Moments moments, long firstRow) {
+        this.firstRow = firstRow;
+        this.shareWanted = firstRow == 0
+                ? 1
+                : 1 - (double) firstRow / request.rows(moments.cohort().base());
         this.moments = moments;
         moments.operands()
                 .forEach(operand -> DerivedTable.of(operand, request).ifPresent(table -> derived.put(operand, table)));
@@ -38,6 +54,11 @@ final class MomentRows {
         // Written as a factor, the weight is judged as the filter that it may be.
         this.judged = List.of(moments.left(), moments.right(), RowExpr.ONE.zip(BinaryOp.MULTIPLY, moments.weight()));
         this.program = RowProgram.compile(request, moments.cohort(), computed, judged);
+        this.filters = firstRow == 0 ? program : RowProgram.compile(request, moments.cohort(), List.of(), judged);
+    }
+
+    long firstRow() {
+        return firstRow;
     }
 
     Fragment.Moments moments() {
@@ -46,9 +67,19 @@ final class MomentRows {
 
     /** The arithmetic of computing and packing a row. */
     long flopsPerRow() {
-        return program.flopsPerRow()
+        long wanted = program.flopsPerRow()
                 + derived.values().stream().mapToLong(DerivedTable::flopsPerRow).sum()
                 + 4L * (moments.resultRows() + moments.resultCols());
+        return averaged(wanted) + ofFilters(RowProgram::flopsPerRow);
+    }
+
+    /** What is spent on each wanted row, spread over all that the pass goes by. */
+    long averaged(long flops) {
+        return Math.max(1, Math.round(flops * shareWanted));
+    }
+
+    private long ofFilters(ToLongFunction<RowProgram> cost) {
+        return filters == program ? 0 : cost.applyAsLong(filters);
     }
 
     /** A reader's memory, and that of a panel for each side. */
@@ -58,6 +89,7 @@ final class MomentRows {
 
     long bytesPerReader() {
         return program.bytesPerFrame()
+                + ofFilters(RowProgram::bytesPerFrame)
                 + derived.values().stream()
                         .mapToLong(DerivedTable::bytesPerReader)
                         .sum();
@@ -70,20 +102,23 @@ final class MomentRows {
     }
 
     BufferNeeds footprint() {
-        return program.footprint();
+        BufferNeeds both = new BufferNeeds();
+        both.addAll(program.footprint());
+        both.addAll(filters.footprint());
+        return both;
     }
 
     long sharedBytes() {
-        return program.sharedBytes();
+        return program.sharedBytes() + ofFilters(RowProgram::sharedBytes);
     }
 
     /** What the gate says of the row filters inside the operands, once a whole pass is over. */
     Optional<Refusal> refusal() {
-        return program.refusal(judged);
+        return filters.refusal(judged);
     }
 
     FilterTallies tallies() {
-        return program.tallies();
+        return filters.tallies();
     }
 
     MomentRows.Reader newReader() {
@@ -93,14 +128,25 @@ final class MomentRows {
     /** For one thread. A side's row ends in a one and is padded for {@link Panel#add}; the next call overwrites it. */
     final class Reader {
         private final RowProgram.Frame frame = program.newFrame();
+        private final RowProgram.Frame counting = filters == program ? frame : filters.newFrame();
         private final Operand left = new Operand(moments.left());
         private final Operand right = new Operand(moments.right());
         private final Operand weight = new Operand(moments.weight());
         private Tile tile;
 
-        void load(Tile next) {
+        /** @return the first of the tile's rows that is wanted; only those from there on may be read */
+        int load(Tile next) {
             tile = next;
-            frame.run(next);
+            long inBlock = firstRow - (long) next.block() * Table.BLOCK_ROWS;
+            int first = inBlock >= Table.BLOCK_ROWS ? next.count() : 0;
+            while (inBlock > 0 && first < next.count() && next.rows()[first] < inBlock) {
+                first++;
+            }
+            counting.run(next);
+            if (counting != frame && first < next.count()) {
+                frame.run(next);
+            }
+            return first;
         }
 
         double[] left(int row) {
@@ -116,7 +162,7 @@ final class MomentRows {
         }
 
         void finish() {
-            frame.finish();
+            counting.finish();
         }
 
         private final class Operand {

@@ -1,5 +1,7 @@
 package org.larkspur.site.moments;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -175,8 +177,26 @@ public final class MomentService {
                     request.analyst(),
                     builder.bytes(),
                     jobs,
-                    () -> builder.build(unshifted.map(MomentTable.class::cast)));
+                    () -> builder.build(unshifted.map(MomentTable.class::cast), beginningOf(request, moments, key)));
         });
+    }
+
+    /** The longest table that is still kept, of a version to which rows have only been added at the end since. */
+    private Optional<TableBuilder.Beginning> beginningOf(Request request, Fragment.Moments moments, Key key) {
+        if (key.owner().isPresent()) {
+            return Optional.empty();
+        }
+        Set<Table.Earlier> versions =
+                new HashSet<>(request.table(moments.cohort().base()).beginnings());
+        RowExpr.datasetsOf(moments.roots())
+                .forEach(dataset -> versions.retainAll(request.table(dataset).beginnings()));
+        return versions.stream()
+                .flatMap(earlier -> tables
+                        .ready(new Key(earlier.version(), key.fragment(), key.rules(), key.owner()))
+                        .flatMap(KeptTable::whole)
+                        .map(table -> new TableBuilder.Beginning(table, earlier.rows()))
+                        .stream())
+                .max(Comparator.comparingLong(TableBuilder.Beginning::rows));
     }
 
     private AuditSample auditSample(Request request, Fragment.Moments moments, AuditedTable whole) {

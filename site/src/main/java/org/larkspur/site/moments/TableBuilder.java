@@ -27,15 +27,27 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
         return (long) Double.BYTES * DOUBLES_PER_CELL * moments.resultRows() * moments.resultCols();
     }
 
-    /** @param unshifted see {@link AuditedTable} */
-    KeptTable build(Optional<MomentTable> unshifted) {
-        MomentRows rows = new MomentRows(request, moments);
-        TableConsumer first = new TableConsumer(rows, scan.isSharded() ? samplePivots() : Optional.empty());
+    /** The same table of an earlier version, whose rows are the first so many of this one's. */
+    record Beginning(AuditedTable table, long rows) {}
+
+    /**
+     * @param unshifted see {@link AuditedTable}
+     * @param beginning only its sums are used. The gate judges the total as if it had never seen those rows
+     */
+    KeptTable build(Optional<MomentTable> unshifted, Optional<Beginning> beginning) {
+        Optional<MomentSums> earlier = beginning.map(known -> known.table().sums());
+        MomentRows rows =
+                new MomentRows(request, moments, beginning.map(Beginning::rows).orElse(0L));
+        TableConsumer first = new TableConsumer(
+                rows,
+                earlier.map(sums -> new TableConsumer.Origin(
+                                sums.left().pivots(), sums.right().pivots()))
+                        .or(() -> scan.isSharded() ? samplePivots() : Optional.empty()));
         Optional<Refusal> refusal = firstPass(first).refusal().or(rows::refusal);
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());
         }
-        MomentSums sums = first.sums();
+        MomentSums sums = earlier.isPresent() ? earlier.get().plus(first.sums()) : first.sums();
         for (int repeat = 0; repeat < MOST_REPEATS && misplaced(sums); repeat++) {
             sums = sumAgain(sums);
         }
@@ -50,7 +62,10 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
     private PassResult firstPass(TableConsumer table) {
         long rows = request.rows(moments.cohort().base());
         Optional<DerivedTable> columns = table.rows.squaredColumns();
-        if (columns.isEmpty() || scan.isSharded() || !OverlappingTables.paysFor(rows, moments.resultCols())) {
+        if (columns.isEmpty()
+                || table.rows.firstRow() > 0
+                || scan.isSharded()
+                || !OverlappingTables.paysFor(rows, moments.resultCols())) {
             return submit(table);
         }
         OverlapConsumer shared = new OverlapConsumer(table, columns.get(), overlaps, rows);

@@ -30,10 +30,10 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
 
     record Found(GramSum sum, ColumnProfile left, ColumnProfile right, WeightProfile weights, FilterTallies filters) {}
 
-    private record Summing(Fragment.Moments moments, Origin origin) implements ShardPlan<Found> {
+    private record Summing(Fragment.Moments moments, long firstRow, Origin origin) implements ShardPlan<Found> {
         @Override
         public TableConsumer consumer(Request request) {
-            return new TableConsumer(new MomentRows(request, moments), Optional.of(origin));
+            return new TableConsumer(new MomentRows(request, moments, firstRow), Optional.of(origin));
         }
     }
 
@@ -44,7 +44,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
     private final WeightProfile weights = new WeightProfile();
     private volatile Origin origin;
 
-    /** @param origin if empty, it is guessed from the first rows that come by */
+    /** @param origin if empty, it is guessed from the first rows that come by, so all rows must be wanted */
     TableConsumer(MomentRows rows, Optional<Origin> origin) {
         super(rows);
         Fragment.Moments moments = rows.moments();
@@ -57,12 +57,12 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
 
     @Override
     public long flopsPerRow() {
-        return super.flopsPerRow() + 2L * shape.length();
+        return super.flopsPerRow() + rows.averaged(2L * shape.length());
     }
 
     @Override
     public boolean countsFlopsExactly() {
-        return true;
+        return rows.firstRow() == 0;
     }
 
     @Override
@@ -78,7 +78,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
     /** A {@link PivotSampler} has run before. If it found no origin, no row has a weight. */
     @Override
     public ShardPlan<Found> shardPlan() {
-        return new Summing(rows.moments(), Objects.requireNonNullElseGet(origin, this::zeroOrigin));
+        return new Summing(rows.moments(), rows.firstRow(), Objects.requireNonNullElseGet(origin, this::zeroOrigin));
     }
 
     @Override
@@ -150,13 +150,13 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
 
         @Override
         public void visit(Tile tile) {
-            reader.load(tile);
+            int first = reader.load(tile);
             if (origin == null) {
                 guessOrigin(rows.moments(), reader, tile.count()).ifPresent(TableConsumer.this::adopt);
             }
             // Without an origin all the weights here are zero, and any pivots will do.
             Origin pivots = Objects.requireNonNullElseGet(origin, TableConsumer.this::zeroOrigin);
-            for (int row = 0; row < tile.count(); row++) {
+            for (int row = first; row < tile.count(); row++) {
                 add(row, pivots);
             }
         }

@@ -25,10 +25,10 @@ record CatalogLimit(SiteId site, TableDirectory directory) {
     private Map<DatasetName, Integer> sizesOf(Publication publication) throws IOException {
         Map<DatasetName, Integer> sizes = new HashMap<>();
         for (Publication.Part part : publication.parts()) {
-            TableFile file = directory.find(part.table()).orElseThrow();
             sizes.put(
                     part.dataset(),
-                    Announcement.bytesOf(new MappedTable(site, part.dataset(), file, part.currencies()).holding()));
+                    Announcement.bytesOf(
+                            directory.table(part.table()).holding(site, part.dataset(), part.currencies())));
         }
         return sizes;
     }

@@ -45,6 +45,23 @@ final class ColumnTally {
         }
     }
 
+    /** Adds so many other rows, of which only their statistics are known. */
+    void add(ColumnStatistics other, long rows) {
+        long before = finite;
+        long more = rows - other.nonFinite();
+        nonZero += other.nonZero();
+        nonFinite += other.nonFinite();
+        if (more > 0) {
+            finite += more;
+            min = Math.min(min, other.min());
+            max = Math.max(max, other.max());
+            double step = other.mean() - mean;
+            double share = (double) more / finite;
+            mean += step * share;
+            squares += other.deviation() * other.deviation() * more + before * share * step * step;
+        }
+    }
+
     ColumnStatistics statistics() {
         if (finite == 0) {
             return new ColumnStatistics(0, 0, 0, 0, nonZero, nonFinite);

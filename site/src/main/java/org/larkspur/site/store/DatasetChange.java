@@ -13,29 +13,37 @@ import org.larkspur.algebra.id.DatasetName;
  * @param before empty for a new dataset
  * @param dropped the earlier rows whose keys are gone. Without keys, only a fall in the number of rows can be seen
  */
-record DatasetChange(DatasetName dataset, Optional<Footer> before, Footer after, long dropped) {
+record DatasetChange(DatasetName dataset, Optional<SegmentedTable> before, SegmentedTable after, long dropped) {
     static List<DatasetChange> between(
-            Optional<Publication> last, Publication next, TableDirectory directory, VersionArchive archive)
+            Optional<Publication> last, Publication next, TableDirectory directory, TableRestorer restorer)
             throws IOException {
         List<DatasetChange> changes = new ArrayList<>();
         for (Publication.Part part : next.parts()) {
-            Footer after = directory.find(part.table()).orElseThrow().footer();
-            Optional<Footer> before = last.flatMap(version -> version.part(part.dataset()))
-                    .map(old -> directory.find(old.table()).orElseThrow().footer());
+            SegmentedTable after = directory.table(part.table());
+            Optional<SegmentedTable> before =
+                    last.flatMap(version -> version.part(part.dataset())).map(old -> directory.table(old.table()));
             changes.add(new DatasetChange(
-                    part.dataset(), before, after, before.isEmpty() ? 0 : dropped(before.get(), after, archive)));
+                    part.dataset(),
+                    before,
+                    after,
+                    before.isEmpty() ? 0 : dropped(part.dataset(), before.get(), after, restorer)));
         }
         return changes;
     }
 
-    private static long dropped(Footer before, Footer after, VersionArchive archive) throws IOException {
-        return before.hasKeys() && after.hasKeys() && !before.id().equals(after.id())
-                ? Fingerprints.keysDropped(archive.fingerprints(before.id()), archive.fingerprints(after.id()))
+    private static long dropped(
+            DatasetName dataset, SegmentedTable before, SegmentedTable after, TableRestorer restorer)
+            throws IOException {
+        return before.hasKeys() && after.hasKeys()
+                ? Fingerprints.changes(
+                                restorer.fingerprintsOf(before.list().without(after.list()), dataset),
+                                restorer.fingerprintsOf(after.list().without(before.list()), dataset))
+                        .dropped()
                 : Math.max(0, before.rows() - after.rows());
     }
 
     boolean keepsItsTable() {
-        return before.filter(old -> old.id().equals(after.id())).isPresent();
+        return before.filter(old -> old.list().equals(after.list())).isPresent();
     }
 
     boolean dropsOverATenth() {
@@ -77,11 +85,11 @@ record DatasetChange(DatasetName dataset, Optional<Footer> before, Footer after,
         return lines;
     }
 
-    private static long gaps(Footer table, String column) {
-        return table.statistics().get(table.schema().names().indexOf(column)).nonFinite();
+    private static long gaps(SegmentedTable table, String column) {
+        return table.statistics(table.schema().names().indexOf(column)).nonFinite();
     }
 
     private long rowsBefore() {
-        return before.map(Footer::rows).orElse(0L);
+        return before.map(SegmentedTable::rows).orElse(0L);
     }
 }

@@ -4,24 +4,31 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.ValueLayout;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.site.source.RowSource;
 
 /**
- * A key and a hash for each row of a table, in key order. They are kept off the state disk, so that a new version can
+ * A key and a hash for each row of a table, in key order, in a file for each segment. They are kept off the state disk, so that a new version can
  * be compared with the last even after the last one's data are gone.
  */
-final class Fingerprints implements AutoCloseable {
+public final class Fingerprints implements AutoCloseable {
     static final int ROW_BYTES = 2 * Long.BYTES;
 
     private static final int BUCKETS = 1 << 20;
@@ -29,20 +36,27 @@ final class Fingerprints implements AutoCloseable {
     /** With so many different rows, two tables that were drawn apart cannot be nearly the same by chance. */
     private static final int SURELY_DISTINCTIVE = 10_000;
 
-    private final DataInputStream in;
+    private final Iterator<Path> files;
+    private DataInputStream in = new DataInputStream(InputStream.nullInputStream());
     private long left;
     private boolean ended;
     private long key;
     private long hash;
 
-    private Fingerprints(Path file) throws IOException {
-        left = rowsOf(file);
-        in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
+    /** How many rows, known by their keys, are gone, are new, or have other cells. */
+    record Changes(long dropped, long added, long altered) {
+        long rows() {
+            return dropped + added + altered;
+        }
+    }
+
+    private Fingerprints(List<Path> files) throws IOException {
+        this.files = files.iterator();
         advance();
     }
 
     /** Guards an owner against mistakes, not against malice, so speed matters more than strength. */
-    static long hash(double[] cells, int from, int width) {
+    public static long hash(double[] cells, int from, int width) {
         long hash = width;
         for (int i = from; i < from + width; i++) {
             // Adding zero makes -0.0 and 0.0 the same, as they are to every sum.
@@ -53,19 +67,34 @@ final class Fingerprints implements AutoCloseable {
         return hash;
     }
 
-    static long rowsOf(Path file) throws IOException {
-        return Files.size(file) / ROW_BYTES;
+    static long rowsOf(List<Path> files) throws IOException {
+        long rows = 0;
+        for (Path file : files) {
+            rows += Files.size(file) / ROW_BYTES;
+        }
+        return rows;
     }
 
-    /** How many rows were changed, added or removed. */
-    static long differingRows(Path before, Path after) throws IOException {
+    /** The file's CRC32C, unless it cannot be read. */
+    public static OptionalInt checksumOf(Path file) {
+        try (CheckedInputStream bytes = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+            bytes.transferTo(OutputStream.nullOutputStream());
+            return OptionalInt.of((int) bytes.getChecksum().getValue());
+        } catch (IOException _) {
+            return OptionalInt.empty();
+        }
+    }
+
+    static Changes changes(List<Path> before, List<Path> after) throws IOException {
         try (Fingerprints old = new Fingerprints(before);
                 Fingerprints fresh = new Fingerprints(after)) {
-            long differing = 0;
-            while (!(old.ended && fresh.ended)) {
-                int order = old.ended ? 1 : fresh.ended ? -1 : Long.compare(old.key, fresh.key);
-                if (order != 0 || old.hash != fresh.hash) {
-                    differing++;
+            long common = 0;
+            long altered = 0;
+            while (!old.ended && !fresh.ended) {
+                int order = Long.compare(old.key, fresh.key);
+                if (order == 0) {
+                    common++;
+                    altered += old.hash == fresh.hash ? 0 : 1;
                 }
                 if (order <= 0) {
                     old.advance();
@@ -74,34 +103,15 @@ final class Fingerprints implements AutoCloseable {
                     fresh.advance();
                 }
             }
-            return differing;
-        }
-    }
-
-    /** How many of the earlier rows have a key that the later ones lack. */
-    static long keysDropped(Path before, Path after) throws IOException {
-        try (Fingerprints old = new Fingerprints(before);
-                Fingerprints fresh = new Fingerprints(after)) {
-            long dropped = 0;
-            for (; !old.ended; old.advance()) {
-                while (!fresh.ended && fresh.key < old.key) {
-                    fresh.advance();
-                }
-                if (fresh.ended || fresh.key > old.key) {
-                    dropped++;
-                } else {
-                    fresh.advance();
-                }
-            }
-            return dropped;
+            return new Changes(rowsOf(before) - common, rowsOf(after) - common, altered);
         }
     }
 
     /**
-     * {@link #differingRows} for rows that are known by their cells alone. Empty unless most rows can be told apart that way: among
+     * How many rows differ, if they are known by their cells alone. Empty unless most rows can be told apart that way: among
      * labels, 100 defaults and 90 cures would look like ten changes. Rows without keys have nothing else to be known by.
      */
-    static OptionalLong differingButForKeys(Path before, Path after, boolean keyed) throws IOException {
+    static OptionalLong differingButForKeys(List<Path> before, List<Path> after, boolean keyed) throws IOException {
         int[] surplus = new int[BUCKETS];
         count(after, surplus, 1);
         if (keyed
@@ -115,8 +125,8 @@ final class Fingerprints implements AutoCloseable {
         return OptionalLong.of(Math.max(added, added + rowsOf(before) - rowsOf(after)));
     }
 
-    private static void count(Path file, int[] buckets, int sign) throws IOException {
-        try (Fingerprints rows = new Fingerprints(file)) {
+    private static void count(List<Path> files, int[] buckets, int sign) throws IOException {
+        try (Fingerprints rows = new Fingerprints(files)) {
             for (; !rows.ended; rows.advance()) {
                 buckets[(int) rows.hash & (BUCKETS - 1)] += sign;
             }
@@ -124,25 +134,17 @@ final class Fingerprints implements AutoCloseable {
     }
 
     /** Writes the fingerprints that the table would have with only these columns, and with levels in place of their codes. */
-    static void writeFor(TableFile table, List<String> names, Path own, Path target) throws IOException {
-        Schema schema = table.footer().schema();
-        int width = schema.size();
+    static void writeFor(RowSource table, List<String> names, Path target) throws IOException {
+        Schema schema = table.schema();
         int[] positions = names.stream().mapToInt(schema.names()::indexOf).toArray();
         double[] row = new double[positions.length];
-        try (Fingerprints rows = new Fingerprints(own);
-                BlockBuffer buffer = new BlockBuffer();
-                DataOutputStream out =
-                        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(target), 1 << 16))) {
-            for (int block = 0; !rows.ended; block++) {
-                double[] cells = table.read(block, buffer).toArray(ValueLayout.JAVA_DOUBLE);
-                for (int first = 0; first < cells.length; first += width, rows.advance()) {
-                    int from = first;
-                    Arrays.setAll(
-                            row, col -> decoded(schema.columns().get(positions[col]), cells[from + positions[col]]));
-                    out.writeLong(rows.key);
-                    out.writeLong(hash(row, 0, row.length));
-                }
-            }
+        try (DataOutputStream out =
+                new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(target), 1 << 16))) {
+            table.sendTo((key, cells, from) -> {
+                Arrays.setAll(row, col -> decoded(schema.columns().get(positions[col]), cells[from + positions[col]]));
+                out.writeLong(key);
+                out.writeLong(hash(row, 0, row.length));
+            });
         }
     }
 
@@ -152,7 +154,24 @@ final class Fingerprints implements AutoCloseable {
     }
 
     /** The digest of the keys of a range of rows. */
-    static KeyDigest digest(Path file, long first, long rows, KeyTally tally) throws IOException {
+    static KeyDigest digest(List<Path> files, long first, long rows, KeyTally tally) throws IOException {
+        long start = 0;
+        for (Path file : files) {
+            long end = start + rowsOf(List.of(file));
+            long from = Math.max(first, start);
+            long to = Math.min(first + rows, end);
+            if (from < to) {
+                addKeys(file, from - start, to - from, tally);
+            }
+            start = end;
+        }
+        if (start < first + rows) {
+            throw new EOFException("the table's fingerprints end before row " + (first + rows));
+        }
+        return tally.digest();
+    }
+
+    private static void addKeys(Path file, long first, long rows, KeyTally tally) throws IOException {
         long[] keys = new long[Table.BLOCK_ROWS];
         byte[] bytes = new byte[keys.length * ROW_BYTES];
         try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
@@ -165,10 +184,15 @@ final class Fingerprints implements AutoCloseable {
                 tally.add(keys, count);
             }
         }
-        return tally.digest();
     }
 
     private void advance() throws IOException {
+        while (left == 0 && files.hasNext()) {
+            Path file = files.next();
+            in.close();
+            left = rowsOf(List.of(file));
+            in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
+        }
         ended = left-- <= 0;
         if (!ended) {
             key = in.readLong();

@@ -23,7 +23,7 @@ import org.larkspur.gate.view.ColumnStatistics;
  * @param keyChecksums the CRC32C of each block's keys
  */
 record Footer(
-        TableId id,
+        SegmentId id,
         Schema schema,
         long rows,
         double meanKey,
@@ -37,6 +37,10 @@ record Footer(
 
     boolean hasKeys() {
         return !Double.isNaN(meanKey);
+    }
+
+    int blocks() {
+        return checksums.length;
     }
 
     long keysStart() {
@@ -112,7 +116,7 @@ record Footer(
     }
 
     private static Footer decode(DataInputStream in) throws IOException {
-        TableId id = new TableId(in.readUTF());
+        SegmentId id = new SegmentId(in.readUTF());
         long rows = in.readLong();
         double meanKey = in.readDouble();
         long meanKeyRest = in.readLong();

@@ -48,6 +48,10 @@ final class KeyTally {
         return digest;
     }
 
+    BigInteger sum() {
+        return sum;
+    }
+
     long mean() {
         return Holding.meanKeyOf(sum, count, least);
     }

@@ -1,34 +1,44 @@
 package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
 
-/** A table's file under a dataset's name. Two versions that hold the same data share the file. */
+/** A table's segments under a dataset's name. Versions share the files of the segments that they have in common. */
 final class MappedTable implements StoredTable {
     private final Holding holding;
-    private final TableFile file;
+    private final String digest;
+    private final List<TableFile> files;
+    private final int[] firstBlocks;
+    private final List<ColumnStatistics> statistics;
+    private final List<Earlier> beginnings;
 
-    MappedTable(SiteId site, DatasetName dataset, TableFile file) {
-        this(site, dataset, file, Map.of());
+    MappedTable(
+            SiteId site,
+            DatasetName dataset,
+            SegmentedTable table,
+            Map<String, String> currencies,
+            List<Earlier> beginnings) {
+        this.beginnings = List.copyOf(beginnings);
+        this.holding = table.holding(site, dataset, currencies);
+        this.digest = table.list().id().hex();
+        this.files = table.files();
+        this.statistics = IntStream.range(0, cols()).mapToObj(table::statistics).toList();
+        this.firstBlocks = new int[files.size()];
+        for (int i = 1; i < firstBlocks.length; i++) {
+            firstBlocks[i] = firstBlocks[i - 1] + files.get(i - 1).footer().blocks();
+        }
     }
 
-    MappedTable(SiteId site, DatasetName dataset, TableFile file, Map<String, String> currencies) {
-        Footer footer = file.footer();
-
-        this.file = file;
-        this.holding = new Holding(
-                site,
-                dataset,
-                footer.schema(),
-                footer.rows(),
-                footer.meanKey(),
-                footer.meanKeyRest(),
-                footer.keys(),
-                currencies);
+    private int segmentOf(int block) {
+        int found = Arrays.binarySearch(firstBlocks, block);
+        return found >= 0 ? found : -found - 2;
     }
 
     @Override
@@ -38,31 +48,40 @@ final class MappedTable implements StoredTable {
 
     @Override
     public MemorySegment uncheckedRow(long row) {
-        return file.uncheckedRow(row);
+        int segment = segmentOf((int) (row / BLOCK_ROWS));
+        return files.get(segment).uncheckedRow(row - (long) firstBlocks[segment] * BLOCK_ROWS);
     }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {
-        return file.read(index, buffer);
+        int segment = segmentOf(index);
+        return files.get(segment).read(index - firstBlocks[segment], buffer);
     }
 
     @Override
     public BlockReader open(int index, BlockBuffer buffer) {
-        return file.open(index, buffer);
+        int segment = segmentOf(index);
+        return files.get(segment).open(index - firstBlocks[segment], buffer);
     }
 
     @Override
     public ColumnStatistics statistics(int column) {
-        return file.footer().statistics().get(column);
+        return statistics.get(column);
+    }
+
+    @Override
+    public List<Earlier> beginnings() {
+        return beginnings;
     }
 
     @Override
     public String digest() {
-        return file.footer().id().hex();
+        return digest;
     }
 
     @Override
     public int checksum(int block) {
-        return file.footer().checksums()[block];
+        int segment = segmentOf(block);
+        return files.get(segment).footer().checksums()[block - firstBlocks[segment]];
     }
 }

@@ -21,23 +21,25 @@ public record Publication(DataVersion version, List<Part> parts) {
     /**
      * @param schema the archive's name for the schema by which it was imported; empty for rows from a program
      * @param currencies by column, for those whose currency is known
+     * @param alias what stands for the table in a version's name, if not its own name: a migrated table keeps its versions so
      */
     public record Part(
             DatasetName dataset,
             TableId table,
             String schema,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> currencies) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> currencies,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String alias) {
         public Part {
             currencies = Collections.unmodifiableMap(new TreeMap<>(currencies));
         }
 
-        public Part(DatasetName dataset, TableId table, String schema) {
-            this(dataset, table, schema, Map.of());
+        public Part(DatasetName dataset, TableId table, String schema, Map<String, String> currencies) {
+            this(dataset, table, schema, currencies, "");
         }
 
-        /** Only the currencies may be left out. */
+        /** Only the currencies and the alias may be left out. */
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-        static Part read(JsonNode json) {
+        public static Part read(JsonNode json) {
             return new Part(
                     new DatasetName(json.requiredAt("/dataset/name").asText()),
                     new TableId(json.requiredAt("/table/hex").asText()),
@@ -45,7 +47,17 @@ public record Publication(DataVersion version, List<Part> parts) {
                     json.path("currencies").properties().stream()
                             .collect(Collectors.toMap(
                                     Map.Entry::getKey,
-                                    column -> column.getValue().asText())));
+                                    column -> column.getValue().asText())),
+                    json.path("alias").asText());
+        }
+
+        /** With the alias that the dataset's same table has among those parts. */
+        Part namedAsIn(List<Part> known) {
+            return known.stream()
+                    .filter(part -> part.dataset.equals(dataset) && part.table.equals(table))
+                    .findFirst()
+                    .map(part -> new Part(dataset, table, schema, currencies, part.alias))
+                    .orElse(this);
         }
 
         /** A program can give its rows again, and they may be too many to hold twice. */
@@ -59,7 +71,8 @@ public record Publication(DataVersion version, List<Part> parts) {
         List<Part> sorted =
                 parts.stream().sorted(Comparator.comparing(Part::dataset)).toList();
         String content = sorted.stream()
-                .map(part -> part.dataset() + "=" + part.table().hex()
+                .map(part -> part.dataset() + "="
+                        + (part.alias().isEmpty() ? part.table().hex() : part.alias())
                         + (part.currencies().isEmpty() ? "" : part.currencies()))
                 .collect(Collectors.joining(" ", "version ", ""));
         return new Publication(new DataVersion(HexFormat.of().formatHex(siteSecret.derive(content), 0, 12)), sorted);

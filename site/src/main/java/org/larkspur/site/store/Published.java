@@ -9,10 +9,15 @@ import org.larkspur.algebra.id.DatasetName;
 /** @param summary for the owner: a line for each dataset, with its rows before and after, and the files that were not read */
 public record Published(DataVersion version, String summary) {
     static Published of(
-            DataVersion version, List<DatasetChange> changes, Set<DatasetName> delivered, List<String> strays) {
+            DataVersion version,
+            List<DatasetChange> changes,
+            Set<DatasetName> delivered,
+            List<String> strays,
+            boolean appended) {
         List<String> lines = new ArrayList<>();
         for (DatasetChange change : changes) {
-            lines.add("%s: %s (%s)".formatted(outcomeOf(change, delivered), change.dataset(), change.counts()));
+            lines.add(
+                    "%s: %s (%s)".formatted(outcomeOf(change, delivered, appended), change.dataset(), change.counts()));
             change.lostColumns().forEach(line -> lines.add("  Warning: " + line));
         }
         if (!strays.isEmpty()) {
@@ -21,11 +26,13 @@ public record Published(DataVersion version, String summary) {
         return new Published(version, String.join("\n", lines));
     }
 
-    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered) {
+    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered, boolean appended) {
         if (!delivered.contains(change.dataset())) {
             return "Not in the folder, and served as before";
         } else if (change.before().isEmpty()) {
             return "Added";
+        } else if (appended) {
+            return change.keepsItsTable() ? "Not appended, since it has these very rows already" : "Appended to";
         }
         return change.keepsItsTable() ? "The same rows as before" : "Replaced";
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.source.RowSource;
@@ -19,15 +20,20 @@ public final class ScratchTable implements AutoCloseable {
         TableDraft draft = new TableDraft(Files.createDirectories(folder).resolve(name.name()));
         Path secret = folder.resolve("no-secret");
         try {
-            TableWriter.write(rows, draft, new Secret(Files.write(secret, new byte[SECRET_BYTES])));
-            file = TableFile.map(draft.table())
-                    .orElseThrow(() -> new IOException(draft.table() + " did not read back"));
+            Segment segment =
+                    TableWriter.writeSegment(rows, draft, new Secret(Files.write(secret, new byte[SECRET_BYTES])));
+            Path cells = draft.cells(segment.id());
+            file = TableFile.map(cells).orElseThrow(() -> new IOException(cells + " did not read back"));
+            table = new MappedTable(
+                    new SiteId("nobody"),
+                    name,
+                    new SegmentedTable(new SegmentList(List.of(segment)), List.of(file)),
+                    Map.of(),
+                    List.of());
         } finally {
-            for (Path written : List.of(secret, draft.table(), draft.fingerprints())) {
-                Files.deleteIfExists(written);
-            }
+            Files.deleteIfExists(secret);
+            draft.delete();
         }
-        table = new MappedTable(new SiteId("nobody"), name, file);
     }
 
     public Table table() {

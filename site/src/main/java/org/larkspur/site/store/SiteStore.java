@@ -6,15 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -31,12 +28,16 @@ import org.slf4j.LoggerFactory;
 public final class SiteStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
+    public static final String APPEND_FLAG = "--append";
+
     private final StoreSettings settings;
 
     private final TableDirectory directory;
     private final VersionArchive archive;
     private final TableImporter importer;
     private final TableRestorer restorer;
+    private final TableAppender appender;
+    private final Snapshots snapshots;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -45,7 +46,7 @@ public final class SiteStore implements AutoCloseable {
 
     private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
     /** They stay until a first version is served, so that a start that is refused is refused again. */
-    private List<Footer> unlisted = List.of();
+    private List<SegmentList> unlisted = List.of();
 
     private boolean historyLags;
     private boolean untidy;
@@ -105,6 +106,8 @@ public final class SiteStore implements AutoCloseable {
         this.archive = new VersionArchive(settings.archiveFolder());
         this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
+        this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
+        this.snapshots = new Snapshots(settings, directory);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -128,8 +131,9 @@ public final class SiteStore implements AutoCloseable {
                 .flatMap(publication -> publication.part(dataset).stream())
                 .findAny()
                 .orElseThrow();
+        List<Segment> segments = directory.listOf(part.table()).orElseThrow().segments();
         return Fingerprints.digest(
-                archive.fingerprints(part.table()), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
+                archive.fingerprints(segments), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
     }
 
     /** A restart forgets the pins, so old versions are kept for a while. This says that all the pins are back. */
@@ -153,14 +157,25 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
+        return publishFolder(folder, drops, false);
+    }
+
+    /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
+    public Published append(Path folder) throws IOException {
+        return publishFolder(folder, DroppedRows.REFUSE, true);
+    }
+
+    private Published publishFolder(Path folder, DroppedRows drops, boolean append) throws IOException {
         disks.lock();
         try {
+            Publication served = versions.publications().getLast();
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
-            archive.requireSchemas(versions.publications().getLast(), delivered, folder);
-            List<DatasetChange> changes = publish(importer -> importer.next(folder), drops);
-            return Published.of(current().version(), changes, delivered, strays);
+            archive.requireSchemas(served, delivered, folder);
+            List<DatasetChange> changes =
+                    publish(importer -> append ? appender.append(folder, served) : importer.next(folder), drops);
+            return Published.of(current().version(), changes, delivered, strays, append);
         } finally {
             disks.unlock();
         }
@@ -200,7 +215,7 @@ public final class SiteStore implements AutoCloseable {
      * rebuilds the table. Cheap enough to ask before every release.
      */
     public boolean intact() {
-        return !directory.hasCorruptBlock() && directory.untouched();
+        return directory.checks().intact();
     }
 
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
@@ -214,7 +229,7 @@ public final class SiteStore implements AutoCloseable {
                 tidy();
                 noteConfirmation();
                 directory.unmapDropped();
-                directory.scrub(scrubBytes);
+                directory.checks().scrub(scrubBytes);
                 restorer.scrubCopies(versions.parts(), scrubBytes);
             }
         } finally {
@@ -237,7 +252,7 @@ public final class SiteStore implements AutoCloseable {
 
     private void publishFirst(Delivery delivery) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive);
-        unlisted = earlier.footers();
+        unlisted = earlier.lists();
         publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
     }
 
@@ -251,30 +266,17 @@ public final class SiteStore implements AutoCloseable {
             if (historyLags) {
                 archive.remember(served.getLast());
             }
-            Map<DatasetName, Part> parts = new HashMap<>();
-            Optional<Publication> last = served.stream().reduce((older, newer) -> newer);
-            last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
-            List<Part> delivered = delivery.to(importer);
-            delivered.forEach(part -> parts.put(part.dataset(), part));
-            Publication next = Publication.of(parts.values(), settings.siteSecret());
-            if (last.isPresent()) {
-                restorer.requireFingerprints(versions.parts(), next);
-                new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last.get(), next);
-            }
-            new CatalogLimit(settings.site(), directory).check(next);
-            List<DatasetChange> changes = DatasetChange.between(last, next, directory, archive);
-            drops.check(changes);
-            for (Part part : delivered) {
-                restorer.keepCopy(part);
-            }
-            if (last.isPresent()
+            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
+                    .prepare(versions, delivery.to(importer), drops);
+            Publication next = ready.publication();
+            if (!served.isEmpty()
                     && !hasUnconfirmedDatasets()
-                    && parts.size() > last.get().parts().size()) {
+                    && next.parts().size() > served.getLast().parts().size()) {
                 archive.noteUnconfirmedDatasets();
             }
-            commit(next, Duration.ZERO, last.isPresent());
+            commit(next, Duration.ZERO, !served.isEmpty());
             listeners.forEach(Runnable::run);
-            return changes;
+            return ready.changes();
         } finally {
             untidy = !closed;
             tidy();
@@ -304,7 +306,7 @@ public final class SiteStore implements AutoCloseable {
         try {
             if (Publication.of(old.parts(), settings.siteSecret()).equals(old)) {
                 restorer.restore(old, Optional.empty());
-                versions.makeCurrent(old, snapshotOf(old), settings.grace());
+                versions.makeCurrent(old, snapshots.of(old, versions), settings.grace());
             } else {
                 LOG.warn("Version {} is gone: the site has another secret", old.version());
             }
@@ -319,7 +321,7 @@ public final class SiteStore implements AutoCloseable {
      * @param serving whether another version is current. A start would serve this one, so it then stands unless it is off the list again
      */
     private void commit(Publication next, Duration grace, boolean serving) throws IOException {
-        Snapshot snapshot = snapshotOf(next);
+        Snapshot snapshot = snapshots.of(next, versions);
         List<Publication> all = new ArrayList<>(versions.publications());
         all.removeIf(known -> known.version().equals(next.version()));
         all.add(next);
@@ -359,22 +361,6 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private Snapshot snapshotOf(Publication publication) throws IOException {
-        Map<KeyDigest, Table> keyHashes = new HashMap<>();
-        Map<DatasetName, Table> tables = new HashMap<>();
-        for (Part part : publication.parts()) {
-            TableFile file = directory.find(part.table()).orElseThrow();
-            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file, part.currencies()));
-            if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
-                keyHashes.put(
-                        file.footer().keys(),
-                        new MappedTable(
-                                settings.site(), KeyHashes.NAME, importer.keyHashesOf(file, settings.siteSecret())));
-            }
-        }
-        return new Snapshot(publication.version(), tables, keyHashes);
-    }
-
     /** The list is rewritten before anything is deleted, so that it never names a table that is gone. */
     private void tidy() {
         if (!untidy) {
@@ -383,21 +369,14 @@ public final class SiteStore implements AutoCloseable {
         try {
             List<Publication> served = versions.publications();
             List<Part> parts = versions.parts();
-            Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
-            for (Part part : parts) {
-                Optional<TableFile> file = directory.find(part.table());
-                if (file.isPresent()) {
-                    wanted.add(KeyHashes.idFor(file.get().footer().keys(), settings.siteSecret()));
-                }
-            }
-            if (served.isEmpty()) {
-                unlisted.forEach(footer -> wanted.add(footer.id()));
-            }
+            List<SegmentList> lists = parts.stream()
+                    .map(part -> directory.listOf(part.table()).orElseThrow())
+                    .toList();
             if (!archive.publications().equals(served)) {
                 archive.record(served);
             }
-            directory.keepOnly(wanted);
-            archive.keepOnly(parts);
+            directory.keepOnly(served.isEmpty() ? unlisted : lists, snapshots.keyHashesOf(served));
+            archive.keepOnly(parts, lists);
             untidy = false;
         } catch (IOException e) {
             LOG.warn("Could not yet delete what no version needs: {}", e.toString());

@@ -2,7 +2,9 @@ package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.view.ColumnStatistics;
 
 /** One dataset of one version, in ascending key order. Datasets with the same keys are cut into the same blocks. */
@@ -37,6 +39,14 @@ public interface Table {
 
     /** Computed at import, for the site's own use: they never leave it. */
     ColumnStatistics statistics(int column);
+
+    /** An earlier version of the dataset, and how many rows it had. */
+    record Earlier(DataVersion version, long rows) {}
+
+    /** Some earlier versions whose keys and cells are, to the bit, the first rows of this table. The latest comes first. */
+    default List<Earlier> beginnings() {
+        return List.of();
+    }
 
     default long rows() {
         return holding().rows();

@@ -3,9 +3,12 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,75 +19,118 @@ import java.util.stream.Stream;
 import org.larkspur.protocol.disk.Durable;
 
 /**
- * The store's part of the state disk: one file for each table, named after its content. Nothing here is trusted until
- * its checksums have been read, and all of it can be rebuilt. Only the methods that change nothing may be called
- * by many threads.
+ * The store's part of the state disk: a file for each segment, and each table's list of them, all named after their content. Nothing
+ * here is trusted until its checksums have been read, and all of it can be rebuilt. Only one thread may delete or scrub.
  */
 final class TableDirectory implements AutoCloseable {
-    /** The scan may still be finishing a block for a job that was cancelled, so a dropped table stays mapped a while. */
+    /** The scan may still be finishing a block for a job that was cancelled, so a dropped segment stays mapped a while. */
     private static final Duration LINGER = Duration.ofMinutes(1);
 
     private record Dropped(TableFile file, long atNanos) {}
 
     private final Path tables;
+    private final Path lists;
     private final Path drafts;
     private final long secretMark;
-    private final Map<TableId, TableFile> mapped = new ConcurrentHashMap<>();
+    private final Map<SegmentId, TableFile> mapped = new ConcurrentHashMap<>();
+    private final Map<TableId, SegmentList> listed = new ConcurrentHashMap<>();
     private final Deque<Dropped> dropped = new ArrayDeque<>();
+    private final FileChecks checks = new FileChecks();
 
     TableDirectory(Path folder, Secret keySecret) throws IOException {
         this.tables = folder.resolve("tables");
+        this.lists = folder.resolve("lists");
         this.drafts = folder.resolve("drafts");
         this.secretMark = KeyTally.markOf(keySecret);
+        // A site that fails again and again while it starts must not fill its disk.
+        OrphanedFiles.delete(drafts, Set.of());
     }
 
-    /** Empty unless the table is here, whole. */
-    Optional<TableFile> find(TableId id) {
+    /** Empty unless the segment is here, whole. */
+    Optional<TableFile> find(SegmentId id) {
         return Optional.ofNullable(mapped.computeIfAbsent(id, this::mapIfSound));
     }
 
-    /** The table's file, if it can be read and fails its own checks. One that was made under another secret is sound. */
-    Optional<Path> damaged(TableId id) {
+    /** Empty unless all the segments are here, whole. */
+    Optional<SegmentedTable> find(SegmentList list) {
+        List<TableFile> files = list.segments().stream()
+                .map(segment -> find(segment.id()))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .toList();
+        return files.size() == list.segments().size() ? Optional.of(new SegmentedTable(list, files)) : Optional.empty();
+    }
+
+    /** For a table that has been installed or restored. */
+    SegmentedTable table(TableId id) {
+        return listOf(id).flatMap(this::find).orElseThrow();
+    }
+
+    Optional<SegmentList> listOf(TableId id) {
+        return Optional.ofNullable(
+                listed.computeIfAbsent(id, _ -> SegmentList.read(pathOf(id), id).orElse(null)));
+    }
+
+    /** All the sound lists that are here. */
+    List<SegmentList> lists() throws IOException {
+        if (!Files.isDirectory(lists)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(lists)) {
+            return files.map(file -> new TableId(file.getFileName().toString().replace(SegmentList.SUFFIX, "")))
+                    .flatMap(id -> listOf(id).stream())
+                    .toList();
+        }
+    }
+
+    /** The segment's file, if it can be read and fails its own checks. One that was made under another secret is sound. */
+    Optional<Path> damaged(SegmentId id) {
         return find(id).isPresent() || !TableFile.failsItsChecks(pathOf(id))
                 ? Optional.empty()
                 : Optional.of(pathOf(id));
-    }
-
-    /** Of all the files here that end in a sound one. */
-    List<Footer> footers() throws IOException {
-        if (!Files.isDirectory(tables)) {
-            return List.of();
-        }
-        try (Stream<Path> files = Files.list(tables)) {
-            return files.flatMap(file -> TableCopy.at(file).stream())
-                    .map(TableCopy::footer)
-                    .toList();
-        }
     }
 
     Path draftFolder() throws IOException {
         return Files.createDirectories(drafts);
     }
 
+    TableDraft newDraft() throws IOException {
+        return new TableDraft(Files.createTempDirectory(draftFolder(), "table"));
+    }
+
     /** Syncing is not needed for safety. It is done so that the writing does not hold up the boundary log's syncs later. */
-    void install(TableDraft draft, TableId id) throws IOException {
+    void install(TableDraft draft, SegmentId id) throws IOException {
         if (!mapped.containsKey(id)) {
             Files.createDirectories(tables);
-            Durable.move(draft.table(), pathOf(id));
+            Durable.sync(draft.cells(id));
+            Files.move(draft.cells(id), pathOf(id), StandardCopyOption.ATOMIC_MOVE);
             if (find(id).isEmpty()) {
                 throw new IOException(pathOf(id) + " did not read back as it was written");
             }
         }
     }
 
+    void keep(SegmentList list) throws IOException {
+        Files.createDirectories(lists);
+        list.keepAt(pathOf(list.id()));
+        listed.put(list.id(), list);
+    }
+
     /** Deletes all else, drafts included. */
-    void keepOnly(Set<TableId> wanted) throws IOException {
-        for (TableId id : List.copyOf(mapped.keySet())) {
-            if (!wanted.contains(id)) {
-                dropped.add(new Dropped(mapped.remove(id), System.nanoTime()));
+    void keepOnly(Collection<SegmentList> wanted, Set<SegmentId> keyHashes) throws IOException {
+        Set<SegmentId> segments = new HashSet<>(keyHashes);
+        wanted.forEach(list -> list.segments().forEach(segment -> segments.add(segment.id())));
+        for (SegmentId id : List.copyOf(mapped.keySet())) {
+            if (!segments.contains(id)) {
+                TableFile file = mapped.remove(id);
+                checks.remove(file);
+                dropped.add(new Dropped(file, System.nanoTime()));
             }
         }
-        OrphanedFiles.delete(tables, wanted.stream().map(this::pathOf).collect(Collectors.toSet()));
+        Set<TableId> ids = wanted.stream().map(SegmentList::id).collect(Collectors.toSet());
+        listed.keySet().retainAll(ids);
+        OrphanedFiles.delete(lists, ids.stream().map(this::pathOf).collect(Collectors.toSet()));
+        OrphanedFiles.delete(tables, segments.stream().map(this::pathOf).collect(Collectors.toSet()));
         OrphanedFiles.delete(drafts, Set.of());
     }
 
@@ -94,40 +140,21 @@ final class TableDirectory implements AutoCloseable {
         }
     }
 
-    boolean hasCorruptBlock() {
-        for (TableFile file : mapped.values()) {
-            if (file.corrupt()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    boolean untouched() {
-        for (Map.Entry<TableId, TableFile> table : mapped.entrySet()) {
-            // A table that was dropped since the loop began is deleted on purpose.
-            if (!table.getValue().untouched() && mapped.get(table.getKey()) == table.getValue()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Each table gets a share of the budget by its size, so that all take as long to be checked. */
-    void scrub(long budget) {
-        double total = mapped.values().stream().mapToLong(TableFile::size).sum();
-        mapped.values().forEach(file -> file.scrub((long) Math.ceil(budget * (file.size() / total))));
+    /** Of all the segments that are in use. */
+    FileChecks checks() {
+        return checks;
     }
 
     @Override
     public void close() {
-        dropped.forEach(table -> table.file().close());
+        dropped.forEach(segment -> segment.file().close());
         dropped.clear();
+        mapped.values().forEach(checks::remove);
         mapped.values().forEach(TableFile::close);
         mapped.clear();
     }
 
-    private TableFile mapIfSound(TableId id) {
+    private TableFile mapIfSound(SegmentId id) {
         TableFile file = TableFile.map(pathOf(id)).orElse(null);
         if (file == null) {
             return null;
@@ -135,6 +162,7 @@ final class TableDirectory implements AutoCloseable {
         if (file.footer().id().equals(id) && file.footer().secretMark() == secretMark) {
             file.checkAll();
             if (!file.corrupt()) {
+                checks.add(file);
                 return file;
             }
         }
@@ -142,7 +170,11 @@ final class TableDirectory implements AutoCloseable {
         return null;
     }
 
-    Path pathOf(TableId id) {
+    Path pathOf(SegmentId id) {
         return tables.resolve(id.hex() + ".table");
+    }
+
+    private Path pathOf(TableId id) {
+        return lists.resolve(id.hex() + SegmentList.SUFFIX);
     }
 }

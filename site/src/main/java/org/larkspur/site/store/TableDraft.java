@@ -3,28 +3,35 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 
-/** The files of one table while it is being written. Nothing reads them until they are moved into place. */
+/** The folder in which a table's new segments are written. Nothing reads them until they are moved into place. */
 record TableDraft(Path stem) {
-    Path table() {
-        return with(".table");
+    Path cells(SegmentId segment) {
+        return stem.resolve(segment.hex() + ".table");
     }
 
-    Path fingerprints() {
-        return with(".rows");
+    Path fingerprints(SegmentId segment) {
+        return stem.resolve(segment.hex() + ".rows");
+    }
+
+    Path list() {
+        return stem.resolve("list");
     }
 
     Path scratch() {
-        return with(".runs");
+        return stem.resolve("runs");
+    }
+
+    /** The list of the table that was written here. */
+    SegmentList listOf(TableId table) throws IOException {
+        return SegmentList.read(list(), table)
+                .orElseThrow(() -> new IOException(list() + " did not read back as it was written"));
     }
 
     /** Deletes what was not moved into place. */
     void delete() throws IOException {
-        Files.deleteIfExists(table());
-        Files.deleteIfExists(fingerprints());
-    }
-
-    private Path with(String suffix) {
-        return stem.resolveSibling(stem.getFileName() + suffix);
+        OrphanedFiles.delete(stem, Set.of());
+        Files.deleteIfExists(stem);
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -117,6 +118,17 @@ final class TableFile implements AutoCloseable {
                         buffer,
                         unread -> damaged(index, unread))
                 : new BlockReader.Checked(read(index, buffer), (int) (footer.rowBytes() / Double.BYTES));
+    }
+
+    /** A block's keys, which have passed their checksum. */
+    long[] keys(int index) {
+        long first = footer.keysStart() + (long) index * Table.BLOCK_ROWS * Long.BYTES;
+        byte[] copy =
+                bytes.asSlice(first, (long) footer.rowsIn(index) * Long.BYTES).toArray(ValueLayout.JAVA_BYTE);
+        if (Checksum.of(copy) != footer.keyChecksums()[index]) {
+            throw damaged(index, false);
+        }
+        return MemorySegment.ofArray(copy).toArray(ValueLayout.JAVA_LONG_UNALIGNED);
     }
 
     private UncheckedIOException damaged(int index, boolean unread) {

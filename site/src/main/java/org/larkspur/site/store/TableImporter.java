@@ -6,9 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.larkspur.algebra.catalog.KeyDigest;
+import java.util.Set;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
@@ -21,7 +20,7 @@ final class TableImporter {
     private final VersionArchive archive;
     private final Secret keySecret;
 
-    private record Origin(DatasetName dataset, Path source, String schema) {}
+    private record Origin(DatasetName dataset, Path source, String schema, TableDraft draft) {}
 
     TableImporter(TableDirectory directory, VersionArchive archive, Secret keySecret) {
         this.directory = directory;
@@ -53,11 +52,11 @@ final class TableImporter {
     List<Part> fromMemory(Map<DatasetName, RowSource> datasets) throws IOException {
         List<Part> parts = new ArrayList<>();
         for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
-            TableDraft draft = draftOf(dataset.getKey());
+            TableDraft draft = directory.newDraft();
             try {
-                parts.add(install(
-                        draft,
-                        new Part(dataset.getKey(), TableWriter.write(dataset.getValue(), draft, keySecret), "")));
+                TableId table = TableWriter.write(dataset.getValue(), draft, keySecret);
+                install(draft, table, SegmentList.EMPTY);
+                parts.add(new Part(dataset.getKey(), table, "", Map.of()));
                 if (hasDuplicateKey(parts.getLast())) {
                     throw duplicateKey();
                 }
@@ -75,7 +74,7 @@ final class TableImporter {
             SchemaFile recorded = SchemaFile.read(archive.schema(part.schema()), SchemaFile.NONE);
             Origin origin = originOf(part.dataset(), file.get(), recorded);
             if (draft(List.of(origin)).getFirst().table().equals(part.table())) {
-                install(draftOf(part.dataset()), part);
+                install(origin.draft(), part.table(), SegmentList.EMPTY);
             }
         }
     }
@@ -90,7 +89,7 @@ final class TableImporter {
 
     private Origin originOf(DatasetName dataset, Path source, SchemaFile fallback) throws IOException {
         SchemaFile schema = SchemaFile.in(source.getParent(), dataset.name(), fallback);
-        return new Origin(dataset, source, archive.keepSchema(schema.json()));
+        return new Origin(dataset, source, archive.keepSchema(schema.json()), directory.newDraft());
     }
 
     /** It holds for the next version too, unless that brings its own. */
@@ -100,7 +99,7 @@ final class TableImporter {
             return SchemaFile.NONE;
         }
         return SchemaFile.read(archive.schema(served.get().schema()), SchemaFile.NONE)
-                .keepingOrder(footerOf(served.get()).schema().names());
+                .keepingOrder(tableOf(served.get()).schema().names());
     }
 
     private List<Part> read(List<Origin> origins) throws IOException {
@@ -108,13 +107,9 @@ final class TableImporter {
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
-            parts.add(install(
-                    draftOf(origin.dataset()),
-                    new Part(
-                            origin.dataset(),
-                            tables.get(i).table(),
-                            origin.schema(),
-                            tables.get(i).currencies())));
+            ImportProcess.Written written = tables.get(i);
+            install(origin.draft(), written.table(), SegmentList.EMPTY);
+            parts.add(new Part(origin.dataset(), written.table(), origin.schema(), written.currencies()));
         }
         return parts;
     }
@@ -122,27 +117,38 @@ final class TableImporter {
     private List<ImportProcess.Written> draft(List<Origin> origins) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
-            tasks.add(new ImportProcess.Task(
-                    origin.source(), archive.schema(origin.schema()), draftOf(origin.dataset())));
+            tasks.add(new ImportProcess.Task(origin.source(), archive.schema(origin.schema()), origin.draft()));
         }
         return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
     }
 
-    Part install(TableDraft draft, Part part) throws IOException {
-        Durable.copy(draft.fingerprints(), archive.fingerprints(part.table()));
-        directory.install(draft, part.table());
-        return part;
+    /** @param shared the table's segments that are in place already, and not in the draft */
+    void install(TableDraft draft, TableId table, SegmentList shared) throws IOException {
+        SegmentList list = draft.listOf(table);
+        install(draft, list.without(shared));
+        archive.keep(list);
+        directory.keep(list);
+        draft.delete();
+    }
+
+    /** Moves the segments to the state disk and their fingerprints to the archive, unless those have them. */
+    void install(TableDraft draft, List<Segment> segments) throws IOException {
+        InParallel.each(Set.copyOf(segments), segment -> {
+            archive.keepFingerprints(segment, draft.fingerprints(segment.id()));
+            directory.install(draft, segment.id());
+        });
+        archive.sync();
     }
 
     private boolean hasDuplicateKey(Part part) {
-        return footerOf(part).keys().equals(KeyDigest.AMBIGUOUS);
+        return tableOf(part).hasDuplicateKey();
     }
 
     private boolean losesKeys(Part part) throws IOException {
-        return footerOf(part).rows() > 0
-                && !footerOf(part).hasKeys()
+        return tableOf(part).rows() > 0
+                && !tableOf(part).hasKeys()
                 && served(part.dataset())
-                        .map(this::footerOf)
+                        .map(this::tableOf)
                         .filter(before -> before.rows() > 0 && before.hasKeys())
                         .isPresent();
     }
@@ -153,31 +159,12 @@ final class TableImporter {
                 .findFirst();
     }
 
-    private Footer footerOf(Part part) {
-        return directory.find(part.table()).orElseThrow().footer();
+    private SegmentedTable tableOf(Part part) {
+        return directory.table(part.table());
     }
 
     private static ImportException duplicateKey() {
         return new ImportException(
                 "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
-    }
-
-    TableDraft draftOf(DatasetName dataset) throws IOException {
-        return new TableDraft(directory.draftFolder().resolve(dataset.name()));
-    }
-
-    /** Made from the archive's list of the table's keys, unless the state disk has it. That list is checked by its digest. */
-    TableFile keyHashesOf(TableFile table, Secret siteSecret) throws IOException {
-        TableId id = KeyHashes.idFor(table.footer().keys(), siteSecret);
-        if (directory.find(id).isEmpty()) {
-            TableDraft draft = draftOf(KeyHashes.NAME);
-            Path keys = archive.fingerprints(table.footer().id());
-            if (!TableWriter.write(new KeyHashes(keys, siteSecret), draft, keySecret)
-                    .equals(id)) {
-                throw new IOException(keys + " is damaged: delete it, and it will be written again");
-            }
-            directory.install(draft, id);
-        }
-        return directory.find(id).orElseThrow();
     }
 }

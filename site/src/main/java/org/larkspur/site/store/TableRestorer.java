@@ -3,16 +3,17 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Each table is on the state disk and in the archive. This makes either copy again from the other. */
+/** Each segment and each list is on the state disk and in the archive. This makes either copy again from the other. */
 final class TableRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(TableRestorer.class);
 
@@ -21,10 +22,10 @@ final class TableRestorer {
     private final TableImporter importer;
     private final Secret keySecret;
 
-    private final Set<TableId> withoutCopy = new HashSet<>();
-    private int partToScrub;
+    private final Set<SegmentId> withoutCopy = ConcurrentHashMap.newKeySet();
+    private int segmentToScrub;
     private int blockToScrub;
-    /** A large table's footer takes megabytes, so it is read once in a round. */
+    /** A large segment's footer takes megabytes, so it is read once in a round. */
     private Optional<TableCopy> halfScrubbed = Optional.empty();
 
     TableRestorer(TableDirectory directory, VersionArchive archive, TableImporter importer, Secret keySecret) {
@@ -34,48 +35,65 @@ final class TableRestorer {
         this.keySecret = keySecret;
     }
 
-    /** Returns once the archive has a sound copy of a table that is on the state disk. */
-    void keepCopy(Part part) throws IOException {
-        if (part.needsCopy() && !archive.holds(part.table())) {
-            archive.keepCopy(part.table(), directory.pathOf(part.table()));
-        }
+    /** Returns once the archive has a copy of these tables on disk. What they share with served ones is left to the scrub. */
+    void keepCopies(List<Part> delivered, List<Part> served) throws IOException {
+        Set<Segment> scrubbed = Set.copyOf(copiedSegments(served));
+        Set<SegmentId> lacking = ConcurrentHashMap.newKeySet();
+        InParallel.each(copiedSegments(delivered), segment -> {
+            SegmentId id = segment.id();
+            if (!(scrubbed.contains(segment) ? Files.exists(archive.copyOf(id)) : archive.holds(id))) {
+                lacking.add(id);
+            }
+        });
+        archive.requireRoom(lacking.stream()
+                .mapToLong(id -> directory.find(id).orElseThrow().size())
+                .sum());
+        InParallel.each(lacking, id -> archive.keepCopy(id, directory.pathOf(id)));
+        archive.sync();
     }
 
-    /** Rule 7 and the count of dropped rows believe the fingerprints of the tables that the next version replaces. */
-    void requireFingerprints(List<Part> served, Publication next) throws IOException {
-        for (Part part : served) {
-            if (next.parts().stream().noneMatch(kept -> kept.table().equals(part.table()))) {
-                if (TableCopy.at(directory.pathOf(part.table()), part.table())
-                        .filter(table -> table.gives(archive.fingerprints(part.table()), 0, table.blocks()))
-                        .isEmpty()) {
-                    mendFingerprints(part);
-                }
-                archive.sealOf(part.table()).write();
+    /** Whether the segment's fingerprints are sound, after writing them again from its rows if need be. */
+    boolean hasFingerprints(Segment segment) throws IOException {
+        if (archive.holdsFingerprints(segment)) {
+            return true;
+        }
+        boolean mended = rewrite(List.of(segment));
+        if (mended) {
+            LOG.warn("{} did not match its table, and has been written again", archive.fingerprints(segment.id()));
+        }
+        return mended;
+    }
+
+    /** The files of fingerprints, checked, of segments that are on the state disk. */
+    List<Path> fingerprintsOf(List<Segment> segments, DatasetName dataset) throws IOException {
+        for (Segment segment : segments) {
+            if (!hasFingerprints(segment)) {
+                throw noSoundCopy(dataset);
             }
         }
+        return archive.fingerprints(segments);
     }
 
-    private void mendFingerprints(Part part) throws IOException {
-        if (!rewrite(part)) {
-            throw noSoundCopy(part);
-        }
-        LOG.warn("{} did not match its table, and has been written again", archive.fingerprints(part.table()));
+    private static ImportException noSoundCopy(DatasetName dataset) {
+        return new ImportException("dataset '%s' has no sound copy in state_dir or in mark_dir".formatted(dataset));
     }
 
-    private static ImportException noSoundCopy(Part part) {
-        return new ImportException(
-                "dataset '%s' has no sound copy in state_dir or in mark_dir".formatted(part.dataset()));
-    }
-
-    /** The disk may have no room for a table beside its damaged self. One without a sound copy is left alone. */
+    /** The disk may have no room for a segment beside its damaged self. One without a sound copy is left alone. */
     void makeRoom(TableId table) throws IOException {
-        Optional<Path> damaged = directory.damaged(table);
-        if (damaged.isPresent()) {
-            LOG.warn("{} is damaged, and will be rebuilt", damaged.get());
-            if (archive.holds(table)) {
-                Files.write(damaged.get(), new byte[0]);
+        InParallel.each(listOf(table).orElse(SegmentList.EMPTY).segments(), segment -> {
+            Optional<Path> damaged = directory.damaged(segment.id());
+            if (damaged.isPresent()) {
+                LOG.warn("{} is damaged, and will be rebuilt", damaged.get());
+                if (archive.holds(segment.id())) {
+                    Files.write(damaged.get(), new byte[0]);
+                }
             }
-        }
+        });
+    }
+
+    /** From whichever disk has it. */
+    Optional<SegmentList> listOf(TableId table) {
+        return directory.listOf(table).or(() -> archive.listOf(table));
     }
 
     /**
@@ -86,97 +104,154 @@ final class TableRestorer {
      */
     void restore(Publication publication, Optional<Path> spares) throws IOException {
         for (Part part : publication.parts()) {
-            if (!isWhole(part) && !rewrite(part)) {
+            boolean lost = !restores(part);
+            if (lost) {
                 if (spares.isPresent()) {
                     importer.salvage(spares.get(), part);
                 }
-                if (!isWhole(part)) {
-                    throw noSoundCopy(part);
+                if (!restores(part)) {
+                    throw noSoundCopy(part.dataset());
                 }
-                mendCopy(part);
-            } else if (copyOf(part).isEmpty()) {
-                mendCopy(part);
             }
+            mendLists(part);
+            InParallel.each(copiedSegments(List.of(part)), segment -> {
+                if (lost ? !archive.holds(segment.id()) : copyOf(segment).isEmpty()) {
+                    mendCopy(segment);
+                }
+            });
         }
+    }
+
+    private boolean restores(Part part) throws IOException {
+        Optional<SegmentList> list = listOf(part.table());
+        if (list.isEmpty()
+                || !rewrite(list.get().segments().stream()
+                        .distinct()
+                        .filter(segment -> !isWhole(segment))
+                        .toList())) {
+            return false;
+        }
+        directory.keep(list.get());
+        return true;
     }
 
     /** Checks about that many bytes of the archive's copies, and their fingerprints, going on from the last call, and mends what it finds. */
     void scrubCopies(List<Part> parts, long budget) {
-        List<Part> copied = parts.stream().filter(Part::needsCopy).toList();
+        List<Segment> copied = copiedSegments(parts);
         long left = budget;
         for (int visited = 0; left > 0 && visited < copied.size(); visited++) {
-            partToScrub %= copied.size();
-            left -= scrub(copied.get(partToScrub), left);
+            if (segmentToScrub >= copied.size()) {
+                segmentToScrub = 0;
+                parts.forEach(this::mendLists);
+            }
+            left -= scrub(copied.get(segmentToScrub), left);
         }
     }
 
     /** @return the bytes that were checked */
-    private long scrub(Part part, long budget) {
+    private long scrub(Segment segment, long budget) {
         Optional<TableCopy> copy = halfScrubbed
-                .filter(known -> known.footer().id().equals(part.table()))
-                .or(() -> copyOf(part));
-        int blocks = copy.map(TableCopy::blocks).orElse(0);
-        long blockBytes =
-                Table.BLOCK_ROWS * copy.map(found -> found.footer().rowBytes()).orElse(1L);
+                .filter(known -> known.footer().id().equals(segment.id()))
+                .or(() -> copyOf(segment));
+        TableFile original = directory.find(segment.id()).orElseThrow();
+        int blocks = original.footer().blocks();
+        long blockBytes = Math.ceilDiv(original.size(), blocks);
         int from = Math.min(blockToScrub, blocks);
         int to = from + (int) Math.min(blocks - from, Math.ceilDiv(budget, blockBytes));
         if (copy.isEmpty() || !copy.get().matches(from, to)) {
-            mendCopy(part);
-        } else if (!copy.get().gives(archive.fingerprints(part.table()), from, to)) {
-            try {
-                mendFingerprints(part);
-            } catch (IOException e) {
-                LOG.error("The fingerprints of '{}' are damaged for now: {}", part.dataset(), e.toString());
-            }
+            mendCopy(segment);
+            to = blocks;
+        }
+        if (to == blocks) {
+            scrubFingerprints(segment);
+            segmentToScrub++;
         }
         halfScrubbed = to < blocks ? copy : Optional.empty();
         blockToScrub = to < blocks ? to : 0;
-        partToScrub += to < blocks ? 0 : 1;
         return (to - from) * blockBytes;
     }
 
-    private Optional<TableCopy> copyOf(Part part) {
-        return TableCopy.at(archive.copyOf(part.table()), part.table());
+    private void scrubFingerprints(Segment segment) {
+        try {
+            if (!hasFingerprints(segment)) {
+                throw new IOException("its segment has no sound copy");
+            }
+        } catch (IOException e) {
+            LOG.error("{} is damaged for now: {}", archive.fingerprints(segment.id()), e.toString());
+        }
+    }
+
+    private List<Segment> copiedSegments(List<Part> parts) {
+        return parts.stream()
+                .filter(Part::needsCopy)
+                .flatMap(part -> directory.listOf(part.table()).orElseThrow().segments().stream())
+                .distinct()
+                .toList();
+    }
+
+    private Optional<TableCopy> copyOf(Segment segment) {
+        return TableCopy.at(archive.copyOf(segment.id()), segment.id());
     }
 
     /** A mark disk that is full is no reason to stop serving. The next scrub tries again. */
-    private void mendCopy(Part part) {
-        if (part.needsCopy()) {
-            try {
-                archive.keepCopy(part.table(), directory.pathOf(part.table()));
-                withoutCopy.remove(part.table());
-                LOG.warn("{} was missing or damaged, and has been written again", archive.copyOf(part.table()));
-            } catch (IOException e) {
-                if (withoutCopy.add(part.table())) {
-                    LOG.error("Dataset '{}' has only one copy for now: {}", part.dataset(), e.toString());
+    private void mendCopy(Segment segment) {
+        SegmentId id = segment.id();
+        try {
+            archive.keepCopy(id, directory.pathOf(id));
+            archive.sync();
+            withoutCopy.remove(id);
+            LOG.warn("{} was missing or damaged, and has been written again", archive.copyOf(id));
+        } catch (IOException e) {
+            if (withoutCopy.add(id)) {
+                LOG.error("{} has only one copy for now: {}", directory.pathOf(id), e.toString());
+            }
+        }
+    }
+
+    private void mendLists(Part part) {
+        try {
+            SegmentList list = directory.listOf(part.table()).orElseThrow();
+            directory.keep(list);
+            archive.keep(list);
+        } catch (IOException e) {
+            LOG.error("The list of the segments of '{}' has only one copy for now: {}", part.dataset(), e.toString());
+        }
+    }
+
+    private boolean isWhole(Segment segment) {
+        return directory.find(segment.id()).isPresent() && Files.exists(archive.fingerprints(segment.id()));
+    }
+
+    /**
+     * Writing the rows again, where a copy of the file might do, gives the fingerprints too, and follows a new secret.
+     *
+     * @return whether each had a sound copy; if not, nothing has changed
+     */
+    private boolean rewrite(List<Segment> segments) throws IOException {
+        if (segments.isEmpty()) {
+            return true;
+        }
+        TableDraft draft = directory.newDraft();
+        try {
+            for (Segment segment : segments) {
+                if (!drafts(segment, archive.copyOf(segment.id()), draft)
+                        && !drafts(segment, directory.pathOf(segment.id()), draft)) {
+                    return false;
                 }
             }
-        }
-    }
-
-    private boolean isWhole(Part part) {
-        return directory.find(part.table()).isPresent() && Files.exists(archive.fingerprints(part.table()));
-    }
-
-    private boolean rewrite(Part part) throws IOException {
-        return rewrite(part, archive.copyOf(part.table())) || rewrite(part, directory.pathOf(part.table()));
-    }
-
-    /** Writing the rows again, where a copy of the file might do, gives the fingerprints too, and follows a new secret. */
-    private boolean rewrite(Part part, Path file) throws IOException {
-        Optional<TableCopy> copy = TableCopy.at(file, part.table());
-        if (copy.isEmpty() || !copy.get().matches(0, copy.get().blocks())) {
-            return false;
-        }
-        TableDraft draft = importer.draftOf(part.dataset());
-        try {
-            boolean same = TableWriter.write(copy.get(), draft, keySecret).equals(part.table());
-            if (same) {
-                importer.install(draft, part);
-            }
-            return same;
+            importer.install(draft, segments);
+            return true;
         } finally {
             draft.delete();
+        }
+    }
+
+    private boolean drafts(Segment segment, Path copy, TableDraft draft) throws IOException {
+        try (TableFile file =
+                TableCopy.isSound(copy, segment.id()) ? TableFile.map(copy).orElse(null) : null) {
+            return file != null
+                    && TableWriter.writeSegment(new StoredRows(List.of(file)), draft, keySecret)
+                            .equals(segment);
         }
     }
 }

@@ -1,57 +1,47 @@
 package org.larkspur.site.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.util.HexFormat;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.larkspur.algebra.Checksum;
-import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.Sha256;
-import org.larkspur.algebra.catalog.Column;
-import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.KeyDigest;
-import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.gate.view.ColumnStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongUnaryOperator;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SortedRows;
 
-/** Writes a source's rows as a table's file, a block at a time, and learns all that the footer says on the way. */
-final class TableWriter implements RowSource.Sink {
+/**
+ * Writes a source's rows as segments in a draft. The source's thread only gathers them into blocks. Those are encoded and hashed on
+ * all the cores, and written in order.
+ */
+final class TableWriter implements RowSource.Sink, AutoCloseable {
     private static final int SORT_BYTES = 64 << 20;
-    /** Statistics are gathered down the columns of a tile of rows that fits the processor's cache. */
-    private static final int TILE_ROWS = 64;
+    private static final int SHARE_OF_HEAP = 8;
+    private static final ForkJoinPool CORES = new ForkJoinPool();
 
-    private final Schema schema;
-    private final boolean hasKeys;
+    private record UnderWay(RowBlock block, CompletableFuture<Void> written) {}
+
+    private final RowSource source;
+    private final TableDraft draft;
+    private final Secret keySecret;
+    private final LongUnaryOperator capacity;
     private final int width;
-    private final FileChannel table;
-    private final FileChannel fingerprints;
-    private final long secretMark;
-    private final KeyTally keyTally;
-    private final List<ColumnTally> tallies;
-    private final MessageDigest content = Sha256.begin();
-    private final IntStream.Builder checksums = IntStream.builder();
-    private final long[] keys = new long[Table.BLOCK_ROWS];
-    private final double[] cells;
-    private final ByteBuffer block;
-    private int filled;
-    private long rows;
-    private long lastKey;
-    private boolean duplicate;
+    private final int mostUnderWay;
+
+    private final Deque<UnderWay> underWay = new ArrayDeque<>();
+    private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    private RowBlock filling;
+    private long lastKey = Long.MIN_VALUE;
+
+    // These three belong to whichever thread writes the next block.
+    private final List<Segment> segments;
+    private long rowsInSegments;
+    private SegmentWriter open;
 
     private static final class OutOfOrder extends RuntimeException {
         OutOfOrder() {
@@ -62,131 +52,129 @@ final class TableWriter implements RowSource.Sink {
     /** Most files come in key order, so that is tried first. Those that do not are found out within a few rows. */
     static TableId write(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
         try {
-            return writeAscending(source, draft, keySecret);
+            return extend(SegmentList.EMPTY, source, draft, keySecret);
         } catch (OutOfOrder e) {
-            return writeAscending(new SortedRows(source, draft.scratch(), SORT_BYTES), draft, keySecret);
-        }
-    }
-
-    private static TableId writeAscending(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
-        try (FileChannel table = FileChannel.open(draft.table(), CREATE, TRUNCATE_EXISTING, WRITE);
-                FileChannel fingerprints =
-                        FileChannel.open(draft.fingerprints(), CREATE, TRUNCATE_EXISTING, READ, WRITE)) {
-            TableWriter writer = new TableWriter(source, table, fingerprints, keySecret);
-            source.sendTo(writer);
-            return writer.finish(source);
-        }
-    }
-
-    private TableWriter(RowSource source, FileChannel table, FileChannel fingerprints, Secret keySecret)
-            throws IOException {
-        this.schema = source.schema();
-        this.hasKeys = source.hasKeys();
-        this.width = schema.size();
-        this.table = table;
-        this.fingerprints = fingerprints;
-        this.secretMark = KeyTally.markOf(keySecret);
-        this.keyTally = new KeyTally(keySecret);
-        this.tallies = Stream.generate(ColumnTally::new).limit(width).toList();
-        this.cells = new double[Table.BLOCK_ROWS * width];
-        this.block = ByteBuffer.allocate(cells.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        Lineage.Builder names = Lineage.of("columns");
-        for (Column column : schema.columns()) {
-            names.add(column.name());
-            if (column.kind() != Column.Kind.NUMBER) {
-                names.add(column.kind().name()).add(column.levels().size());
-                column.levels().forEach(names::add);
+            draft.delete();
+            try (TableWriter writer = new TableWriter(SegmentList.EMPTY, source, draft, keySecret, cutsOf(source))) {
+                return writer.writeAll(new SortedRows(source, draft.scratch(), SORT_BYTES))
+                        .id();
             }
         }
-        content.update(names.build().toString().getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** Writes rows that ascend, as the rest of a table that begins with these full segments. */
+    static TableId extend(SegmentList kept, RowSource rest, TableDraft draft, Secret keySecret) throws IOException {
+        try (TableWriter writer = new TableWriter(kept, rest, draft, keySecret, cutsOf(rest))) {
+            return writer.writeAll(rest).id();
+        }
+    }
+
+    /** Writes rows that ascend as one segment, however many they are. */
+    static Segment writeSegment(RowSource rows, TableDraft draft, Secret keySecret) throws IOException {
+        try (TableWriter writer = new TableWriter(SegmentList.EMPTY, rows, draft, keySecret, _ -> Long.MAX_VALUE)) {
+            return writer.writeAll(rows).segments().getFirst();
+        }
+    }
+
+    private static LongUnaryOperator cutsOf(RowSource source) {
+        int cols = source.schema().size();
+        return firstRow -> Segment.capacity(firstRow, cols);
+    }
+
+    private TableWriter(
+            SegmentList kept, RowSource source, TableDraft draft, Secret keySecret, LongUnaryOperator capacity) {
+        this.source = source;
+        this.draft = draft;
+        this.keySecret = keySecret;
+        this.capacity = capacity;
+        this.width = source.schema().size();
+        this.segments = new ArrayList<>(kept.segments());
+        this.rowsInSegments = kept.rows();
+        this.filling = new RowBlock(width);
+        long rawAndEncoded = 2L * Table.BLOCK_ROWS * (width + 2) * Double.BYTES;
+        this.mostUnderWay = Math.clamp(
+                Runtime.getRuntime().maxMemory() / SHARE_OF_HEAP / rawAndEncoded, 1, 4 * CORES.getParallelism());
+    }
+
+    private SegmentList writeAll(RowSource rows) throws IOException {
+        Files.createDirectories(draft.stem());
+        rows.sendTo(this);
+        if (filling.rows() > 0) {
+            handOver();
+        }
+        await(written);
+        if (open != null) {
+            finishSegment();
+        }
+        if (segments.isEmpty()) {
+            throw new ImportException("it has no rows");
+        }
+        SegmentList list = new SegmentList(segments);
+        Files.write(draft.list(), list.bytes());
+        return list;
     }
 
     @Override
     public void accept(long key, double[] row, int from) throws IOException {
-        duplicate |= rows > 0 && key == lastKey;
-        if (rows > 0 && key < lastKey) {
+        if (key < lastKey) {
             throw new OutOfOrder();
         }
         lastKey = key;
-        rows++;
-        keys[filled] = key;
-        for (int column = 0, at = filled * width; column < width; column++) {
-            double value = row[from + column];
-            cells[at + column] = Double.isNaN(value) ? Double.NaN : value; // One NaN, so that equal data hash alike.
-        }
-        if (++filled == Table.BLOCK_ROWS) {
-            flush();
+        filling.add(key, row, from);
+        if (filling.rows() == Table.BLOCK_ROWS) {
+            handOver();
+            filling = emptyBlock();
         }
     }
 
-    private void flush() throws IOException {
-        ByteBuffer prints = ByteBuffer.allocate(filled * Fingerprints.ROW_BYTES);
-        for (int row = 0; row < filled; row++) {
-            prints.putLong(keys[row]).putLong(Fingerprints.hash(cells, row * width, width));
+    private void handOver() {
+        written = written.thenAcceptBoth(
+                CompletableFuture.supplyAsync(filling::prepare, CORES), (_, block) -> add(block));
+        underWay.add(new UnderWay(filling, written));
+    }
+
+    private RowBlock emptyBlock() throws IOException {
+        if (underWay.size() < mostUnderWay && !underWay.element().written().isDone()) {
+            return new RowBlock(width);
         }
-        for (int first = 0; first < filled; first += TILE_ROWS) {
-            int end = Math.min(filled, first + TILE_ROWS) * width;
-            for (int column = 0; column < width; column++) {
-                tallies.get(column).add(cells, first * width + column, end, width);
+        await(underWay.element().written());
+        return underWay.remove().block();
+    }
+
+    private void add(RowBlock.Prepared block) {
+        try {
+            if (open == null) {
+                open = new SegmentWriter(source, draft, keySecret);
             }
-        }
-        keyTally.add(keys, filled);
-        block.clear().limit(filled * width * Double.BYTES).asDoubleBuffer().put(cells, 0, filled * width);
-        checksums.add(Checksum.of(block));
-        content.update(prints.array());
-        content.update(block.duplicate());
-        writeFully(table, block);
-        writeFully(fingerprints, prints.flip());
-        filled = 0;
-    }
-
-    private TableId finish(RowSource source) throws IOException {
-        if (rows == 0) {
-            throw new ImportException("it has no rows");
-        }
-        if (filled > 0) {
-            flush();
-        }
-        TableId id = source instanceof KeyHashes hashes
-                ? KeyHashes.idFor(keyTally.digest(), hashes.secret())
-                : new TableId(HexFormat.of().formatHex(content.digest()));
-        List<ColumnStatistics> statistics =
-                tallies.stream().map(ColumnTally::statistics).toList();
-        int[] blocks = checksums.build().toArray();
-        Footer footer = new Footer(
-                id,
-                schema,
-                rows,
-                hasKeys ? (double) keyTally.mean() : Double.NaN,
-                hasKeys ? Holding.restOf(keyTally.mean()) : 0,
-                duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
-                secretMark,
-                statistics,
-                blocks,
-                appendKeys(blocks.length));
-        writeFully(table, footer.encode());
-        return id;
-    }
-
-    /** @return the checksum of each block's keys */
-    private int[] appendKeys(int blocks) throws IOException {
-        InputStream written = Channels.newInputStream(fingerprints.position(0));
-        int[] sums = new int[blocks];
-        for (int index = 0; index < blocks; index++) {
-            ByteBuffer prints = ByteBuffer.wrap(written.readNBytes(Table.BLOCK_ROWS * Fingerprints.ROW_BYTES));
-            block.clear();
-            for (int at = 0; at < prints.limit(); at += Fingerprints.ROW_BYTES) {
-                block.putLong(prints.getLong(at));
+            open.add(block);
+            if (open.rows() >= capacity.applyAsLong(rowsInSegments)) {
+                finishSegment();
             }
-            sums[index] = Checksum.of(block.flip());
-            writeFully(table, block);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return sums;
     }
 
-    private static void writeFully(FileChannel file, ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            file.write(bytes);
+    private void finishSegment() throws IOException {
+        segments.add(open.finish());
+        rowsInSegments += open.rows();
+        open = null;
+    }
+
+    private static void await(CompletableFuture<Void> write) throws IOException {
+        try {
+            write.join();
+        } catch (CompletionException e) {
+            throw InParallel.rethrown(e.getCause());
+        }
+    }
+
+    /** Returns once no thread writes to the draft any more. */
+    @Override
+    public void close() throws IOException {
+        written.exceptionally(_ -> null).join();
+        if (open != null) {
+            open.close();
         }
     }
 }

@@ -1,7 +1,6 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -13,13 +12,13 @@ import org.larkspur.site.source.ImportException;
  * What the state disk still holds when a site has lost its list of versions, and starts anew from {@code source_dir}. It is
  * the only sign that this folder has an old or partial export. A table does not name its dataset, so columns are matched.
  */
-record UnlistedTables(Path folder, List<Footer> footers) {
-    /** A table whose fingerprints are in the new archive was imported by a start that was killed, and proves nothing. */
+record UnlistedTables(Path folder, List<SegmentList> lists) {
+    /** A table whose list is in the new archive was imported by a start that was killed, and proves nothing. */
     static UnlistedTables in(Path folder, TableDirectory directory, VersionArchive archive) throws IOException {
         return new UnlistedTables(
                 folder,
-                directory.footers().stream()
-                        .filter(footer -> Files.notExists(archive.fingerprints(footer.id())))
+                directory.lists().stream()
+                        .filter(list -> archive.listOf(list.id()).isEmpty())
                         .toList());
     }
 
@@ -27,17 +26,17 @@ record UnlistedTables(Path folder, List<Footer> footers) {
     List<Publication.Part> requireMostRowsKept(List<Publication.Part> parts, TableDirectory directory)
             throws ImportException {
         for (Publication.Part part : parts) {
-            requireMostRowsKept(
-                    part.dataset(), directory.find(part.table()).orElseThrow().footer());
+            requireMostRowsKept(part.dataset(), directory.table(part.table()), directory);
         }
         return parts;
     }
 
-    private void requireMostRowsKept(DatasetName dataset, Footer fresh) throws ImportException {
+    private void requireMostRowsKept(DatasetName dataset, SegmentedTable fresh, TableDirectory directory)
+            throws ImportException {
         Set<String> columns = Set.copyOf(fresh.schema().names());
-        long before = footers.stream()
-                .filter(old -> Set.copyOf(old.schema().names()).equals(columns))
-                .mapToLong(Footer::rows)
+        long before = lists.stream()
+                .filter(old -> columnsOf(old, directory).equals(columns))
+                .mapToLong(SegmentList::rows)
                 .min()
                 .orElse(0);
         if (DatasetChange.isOverATenth(before - fresh.rows(), before)) {
@@ -49,5 +48,13 @@ record UnlistedTables(Path folder, List<Footer> footers) {
                     before,
                     folder));
         }
+    }
+
+    private static Set<String> columnsOf(SegmentList table, TableDirectory directory) {
+        return table.segments().stream()
+                .flatMap(segment -> TableCopy.at(directory.pathOf(segment.id()), segment.id()).stream())
+                .findFirst()
+                .map(copy -> Set.copyOf(copy.footer().schema().names()))
+                .orElse(Set.of());
     }
 }

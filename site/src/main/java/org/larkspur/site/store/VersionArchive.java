@@ -1,6 +1,8 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -9,7 +11,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -22,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The store's part of the mark disk: the list of versions that jobs may still use, a copy of each of their tables, their
+ * The store's part of the mark disk: the list of versions that jobs may still use, a copy of each of their segments, their
  * schemas and their rows' fingerprints. The list is the one authority on which version is current; rewriting it is the
  * act of publishing.
  */
@@ -30,7 +36,7 @@ public final class VersionArchive {
     private static final Logger LOG = LoggerFactory.getLogger(VersionArchive.class);
 
     /** Of the whole store. The list and the history each state it. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     /** @param publications oldest first */
     public record Index(int format, List<Publication> publications) {}
@@ -73,7 +79,7 @@ public final class VersionArchive {
         Publication remembered = Publication.of(latest.values(), siteSecret);
         DataVersion listed = Publication.of(last.parts(), siteSecret).version();
         if (remembered.version().equals(last.version())
-                && (!listed.equals(last.version()) || schemasHeld(remembered) > schemasHeld(last))) {
+                && (!listed.equals(last.version()) || filesHeld(remembered) > filesHeld(last))) {
             LOG.warn("{} is damaged, and is mended from {}", index, history);
             List<Publication> mended = new ArrayList<>(recorded);
             mended.set(mended.size() - 1, remembered);
@@ -85,9 +91,10 @@ public final class VersionArchive {
                 .formatted(index, howToStartAnew()));
     }
 
-    private long schemasHeld(Publication publication) {
+    private long filesHeld(Publication publication) {
         return publication.parts().stream()
-                .filter(part -> Files.isRegularFile(schema(part.schema())))
+                .flatMap(part -> Stream.of(schema(part.schema()), list(part.table())))
+                .filter(Files::isRegularFile)
                 .count();
     }
 
@@ -180,67 +187,155 @@ public final class VersionArchive {
         Files.deleteIfExists(kept);
     }
 
-    /** Whether the table has a copy here, of which every block passes its checksums. */
-    public boolean holds(TableId table) {
-        return TableCopy.isSound(copyOf(table), table);
+    /** Whether the segment has a copy here, of which every block passes its checksums. */
+    boolean holds(SegmentId segment) {
+        return TableCopy.isSound(copyOf(segment), segment);
     }
 
-    Path copyOf(TableId table) {
-        return files.resolve(table.hex() + ".table");
+    Path copyOf(SegmentId segment) {
+        return files.resolve(segment.hex() + ".table");
     }
 
-    /** Returns once the copy is on disk. It is read back before it replaces another, since the original may have rotted. */
-    void keepCopy(TableId table, Path original) throws IOException {
-        // A copy that filled the disk would stop the site's other writes there, if only for a moment.
-        if (Files.getFileStore(files).getUsableSpace() < Files.size(original)) {
-            throw new IOException("%s has no room for a table of %d bytes".formatted(files, Files.size(original)));
+    /** The copy is on disk after the next {@link #sync}. */
+    void keepCopy(SegmentId segment, Path original) throws IOException {
+        requireRoom(Files.size(original));
+        copy(original, copyOf(segment), copy -> TableCopy.isSound(copy, segment));
+    }
+
+    /** Copies that filled the disk would stop the site's other writes there, if only for a moment. */
+    void requireRoom(long bytes) throws IOException {
+        if (files.toFile().getUsableSpace() < bytes) {
+            throw new IOException("%s has no room for a table of %d bytes".formatted(files, bytes));
         }
-        Path draft = files.resolve("." + copyOf(table).getFileName() + ".draft");
+    }
+
+    /** A copy is read back before it replaces another, since the original may have rotted. */
+    private void copy(Path original, Path target, Predicate<Path> isSound) throws IOException {
+        Path draft = files.resolve("." + target.getFileName() + ".draft");
         try {
             Files.copy(original, draft, StandardCopyOption.REPLACE_EXISTING);
-            if (!TableCopy.isSound(draft, table)) {
+            if (!isSound.test(draft)) {
                 throw new IOException("a copy of " + original + " did not read back as it was written");
             }
-            Durable.move(draft, copyOf(table));
+            Durable.sync(draft);
+            Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(draft);
         }
     }
 
-    /** Writes a table's copy and fingerprints from its rows. False, with nothing changed, if they give another table. */
-    public boolean keepRows(TableId table, RowSource rows, Secret keySecret) throws IOException {
+    /** One sync of the folder serves for all the copies that were made since the last. */
+    void sync() throws IOException {
+        Durable.sync(files);
+    }
+
+    /** A test of a table's rows, which come in key order. */
+    public interface RowCheck {
+        boolean passes(RowSource rows) throws IOException;
+    }
+
+    /** Writes a table's segments, fingerprints and list from its rows. Empty, with nothing changed, if they fail the check. */
+    public Optional<TableId> keepRows(RowSource rows, Secret keySecret, RowCheck check) throws IOException {
         TableDraft draft = new TableDraft(files.resolve("draft"));
+        List<TableFile> written = new ArrayList<>();
         try {
-            Files.deleteIfExists(draft.scratch());
-            if (!TableWriter.write(rows, draft, keySecret).equals(table)) {
-                return false;
+            draft.delete();
+            SegmentList list = draft.listOf(TableWriter.write(rows, draft, keySecret));
+            for (Segment segment : list.segments()) {
+                Path cells = draft.cells(segment.id());
+                written.add(TableFile.map(cells).orElseThrow(() -> new IOException(cells + " did not read back")));
             }
-            Durable.move(draft.fingerprints(), fingerprints(table));
-            Durable.move(draft.table(), copyOf(table));
-            return true;
+            if (!check.passes(new StoredRows(written))) {
+                return Optional.empty();
+            }
+            InParallel.each(Set.copyOf(list.segments()), segment -> {
+                Durable.move(draft.fingerprints(segment.id()), fingerprints(segment.id()));
+                Durable.move(draft.cells(segment.id()), copyOf(segment.id()));
+            });
+            keep(list);
+            return Optional.of(list.id());
         } finally {
+            written.forEach(TableFile::close);
             draft.delete();
         }
     }
 
-    Path fingerprints(TableId table) {
-        return files.resolve(table.hex() + ".rows");
+    /** Lists a table of which nothing is left but one file of fingerprints, so that rule 7 can compare with it. */
+    public TableId keepListOfFingerprints(SegmentId name, long rows, int checksum) throws IOException {
+        SegmentList list = new SegmentList(List.of(new Segment(name, rows, 0, 0, BigInteger.ZERO, checksum)));
+        keep(list);
+        return list.id();
     }
 
-    FingerprintSeal sealOf(TableId table) {
-        return new FingerprintSeal(fingerprints(table));
+    Path list(TableId table) {
+        return files.resolve(table.hex() + SegmentList.SUFFIX);
     }
 
-    void keepOnly(List<Publication.Part> parts) throws IOException {
+    Optional<SegmentList> listOf(TableId table) {
+        return SegmentList.read(list(table), table);
+    }
+
+    /** Whether the table's list and all its segments are here, and sound. */
+    public boolean holdsAllOf(TableId table) {
+        return listOf(table)
+                .filter(list -> list.segments().stream().allMatch(segment -> holds(segment.id())))
+                .isPresent();
+    }
+
+    void keep(SegmentList list) throws IOException {
+        list.keepAt(list(list.id()));
+    }
+
+    /** The empty file by which an owner says that rule 7 is to do without a table whose fingerprints are lost. */
+    public Path waiver(TableId table) {
+        return Path.of(list(table) + ".lost");
+    }
+
+    Path fingerprints(SegmentId segment) {
+        return files.resolve(segment.hex() + ".rows");
+    }
+
+    List<Path> fingerprints(List<Segment> segments) {
+        return segments.stream().map(segment -> fingerprints(segment.id())).toList();
+    }
+
+    boolean holdsFingerprints(Segment segment) {
+        return areFingerprintsOf(segment, fingerprints(segment.id()));
+    }
+
+    /** They are on disk after the next {@link #sync}. */
+    void keepFingerprints(Segment segment, Path original) throws IOException {
+        if (!holdsFingerprints(segment)) {
+            copy(original, fingerprints(segment.id()), copy -> areFingerprintsOf(segment, copy));
+        }
+    }
+
+    private static boolean areFingerprintsOf(Segment segment, Path file) {
+        return Fingerprints.checksumOf(file).equals(OptionalInt.of(segment.fingerprintSum()));
+    }
+
+    /** While the list of a remembered table is lost, nothing says which fingerprints are its own, so all of them stay. */
+    void keepOnly(List<Publication.Part> parts, List<SegmentList> theirLists) throws IOException {
         Set<Path> wanted = new HashSet<>();
-        for (Publication.Part part : parts) {
-            wanted.add(copyOf(part.table()));
-            wanted.add(schema(part.schema()));
-            wanted.add(fingerprints(part.table()));
+        parts.forEach(part -> wanted.add(schema(part.schema())));
+        for (SegmentList list : theirLists) {
+            wanted.add(list(list.id()));
+            wanted.addAll(fingerprints(list.segments()));
+            list.segments().forEach(segment -> wanted.add(copyOf(segment.id())));
         }
         List<Publication.Part> retired = new ArrayList<>(history());
         publications().reversed().stream().findFirst().ifPresent(current -> retired.removeAll(current.parts()));
-        retired.forEach(part -> wanted.addAll(sealOf(part.table()).files()));
+        for (Publication.Part part : retired) {
+            wanted.addAll(List.of(list(part.table()), waiver(part.table())));
+            Optional<SegmentList> list = listOf(part.table());
+            if (list.isPresent()) {
+                wanted.addAll(fingerprints(list.get().segments()));
+            } else if (!Files.exists(waiver(part.table()))) {
+                try (DirectoryStream<Path> all = Files.newDirectoryStream(files, "*.rows")) {
+                    all.forEach(wanted::add);
+                }
+            }
+        }
         OrphanedFiles.delete(files, wanted);
     }
 }

@@ -20,11 +20,13 @@ import org.larkspur.site.source.ImportException;
 final class VersionRule {
     private final VersionArchive archive;
     private final TableDirectory directory;
+    private final TableRestorer restorer;
     private final int threshold;
 
-    VersionRule(VersionArchive archive, TableDirectory directory, int threshold) {
+    VersionRule(VersionArchive archive, TableDirectory directory, TableRestorer restorer, int threshold) {
         this.archive = archive;
         this.directory = directory;
+        this.restorer = restorer;
         this.threshold = threshold;
     }
 
@@ -35,63 +37,87 @@ final class VersionRule {
             Optional<TableId> served = last.part(before.dataset()).map(Publication.Part::table);
             TableId after =
                     next.part(before.dataset()).map(Publication.Part::table).orElse(before.table());
-            if (!served.equals(Optional.of(after))
-                    && !after.equals(before.table())
-                    && archive.sealOf(before.table()).vouchesFor(before.dataset())) {
+            if (!served.equals(Optional.of(after)) && !after.equals(before.table())) {
                 try {
-                    boolean keyed = directory.find(after).orElseThrow().footer().hasKeys();
-                    compare(archive.fingerprints(before.table()), archive.fingerprints(after), keyed, "");
-                    compareCommonColumns(before.table(), after, keyed);
+                    compare(before, directory.table(after));
                 } catch (FewChanges few) {
                     throw new ImportException(
-                            "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d"
+                            "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d. Hold the change back until so many rows are new or changed, and have any partner hold back the same keys"
                                     .formatted(before.dataset(), few.getMessage(), threshold));
                 }
             }
         }
     }
 
-    private void compare(Path before, Path after, boolean keyed, String where) throws IOException, FewChanges {
-        long rows = Fingerprints.differingRows(before, after);
+    /** The segments that both tables have are not read. */
+    private void compare(Publication.Part before, SegmentedTable after) throws IOException, FewChanges {
+        Optional<SegmentList> old = restorer.listOf(before.table());
+        List<Segment> replaced = old.orElse(SegmentList.EMPTY).without(after.list());
+        Optional<Path> lost = old.isEmpty() ? Optional.of(archive.list(before.table())) : firstLost(replaced);
+        if (lost.isPresent()) {
+            requireWaiver(before, lost.get());
+            return;
+        }
+        List<Path> fresh = restorer.fingerprintsOf(after.list().without(old.get()), before.dataset());
+        compare(archive.fingerprints(replaced), fresh, after, "");
+        // This needs the earlier table's cells, so it reaches back only as far as those are kept.
+        Optional<SegmentedTable> cells = directory.find(old.get());
+        if (cells.isPresent() && !cells.get().schema().equals(after.schema())) {
+            compareCommonColumns(cells.get(), after);
+        }
+    }
+
+    private Optional<Path> firstLost(List<Segment> segments) throws IOException {
+        for (Segment segment : segments) {
+            if (!restorer.hasFingerprints(segment)) {
+                return Optional.of(archive.fingerprints(segment.id()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Damaged fingerprints would let a small change through. Only the owner can decide to do without them. */
+    private void requireWaiver(Publication.Part earlier, Path lost) throws ImportException {
+        Path waiver = archive.waiver(earlier.table());
+        if (!Files.exists(waiver)) {
+            throw new ImportException(
+                    "%s is lost or damaged, so dataset '%s' cannot be compared with one of its earlier versions. Restore it from a backup. To publish without that comparison, make an empty file %s"
+                            .formatted(lost, earlier.dataset(), waiver));
+        }
+    }
+
+    private void compare(List<Path> before, List<Path> after, SegmentedTable table, String where)
+            throws IOException, FewChanges {
+        long rows = Fingerprints.changes(before, after).rows();
         requireEnough(rows, where);
-        if (!keyed || 2 * rows > Fingerprints.rowsOf(after)) {
+        boolean keyed = table.hasKeys();
+        if (!keyed || 2 * rows > table.rows()) {
             requireEnough(Fingerprints.differingButForKeys(before, after, keyed).orElse(0), where + ", keys aside");
         }
     }
 
-    /** This needs the earlier table's cells, so it reaches back only as far as those are kept. */
-    private void compareCommonColumns(TableId before, TableId after, boolean keyed) throws IOException, FewChanges {
-        Optional<TableFile> old = directory.find(before);
-        TableFile fresh = directory.find(after).orElseThrow();
-        if (old.isPresent()
-                && !old.get().footer().schema().equals(fresh.footer().schema())) {
-            Schema was = old.get().footer().schema();
-            Schema now = fresh.footer().schema();
-            List<String> unchanged = now.columns().stream()
-                    .filter(was.columns()::contains)
-                    .map(Column::name)
-                    .toList();
-            // A new level changes the codes of the others. A renamed one must not hide a change in the other columns.
-            List<String> namedAlike =
-                    now.names().stream().filter(was.names()::contains).toList();
-            for (List<String> common : new LinkedHashSet<>(List.of(unchanged, namedAlike))) {
-                if (!common.isEmpty()) {
-                    compare(
-                            narrowed(old.get(), common),
-                            narrowed(fresh, common),
-                            keyed,
-                            " of the columns that both have");
-                }
+    private void compareCommonColumns(SegmentedTable old, SegmentedTable fresh) throws IOException, FewChanges {
+        Schema was = old.schema();
+        Schema now = fresh.schema();
+        List<String> unchanged = now.columns().stream()
+                .filter(was.columns()::contains)
+                .map(Column::name)
+                .toList();
+        // A new level changes the codes of the others. A renamed one must not hide a change in the other columns.
+        List<String> namedAlike =
+                now.names().stream().filter(was.names()::contains).toList();
+        for (List<String> common : new LinkedHashSet<>(List.of(unchanged, namedAlike))) {
+            if (!common.isEmpty()) {
+                compare(narrowed(old, common), narrowed(fresh, common), fresh, " of the columns that both have");
             }
         }
     }
 
     /** The file goes with the other drafts, once the publication is over. */
-    private Path narrowed(TableFile table, List<String> columns) throws IOException {
+    private List<Path> narrowed(SegmentedTable table, List<String> columns) throws IOException {
         Path file = Files.createTempFile(directory.draftFolder(), "common", ".rows");
-        Fingerprints.writeFor(
-                table, columns, archive.fingerprints(table.footer().id()), file);
-        return file;
+        Fingerprints.writeFor(new StoredRows(table.files()), columns, file);
+        return List.of(file);
     }
 
     private void requireEnough(long rows, String where) throws FewChanges {

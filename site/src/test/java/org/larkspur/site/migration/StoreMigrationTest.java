@@ -85,7 +85,7 @@ class StoreMigrationTest {
 
     /** A folder in the place of a draft stops the migration at that write, as a kill would. */
     @ParameterizedTest
-    @ValueSource(strings = {"archive/draft.rows", ".publications.json.draft", ".history.json.draft"})
+    @ValueSource(strings = {".publications.json.draft", ".history.json.draft"})
     void aMigrationThatWasStoppedGoesOn(String draft) throws IOException {
         unpack(3);
         Path obstacle =

@@ -35,7 +35,7 @@ final class MomentSite implements AutoCloseable {
     private final AtomicInteger jobs = new AtomicInteger();
     private final Evaluator evaluator;
     private final Matrix data;
-    private final Snapshot snapshot;
+    private volatile Snapshot snapshot;
 
     MomentSite(Path folder, Matrix data) {
         this(folder, data, new MemoryTable(LOANS, data));
@@ -54,6 +54,10 @@ final class MomentSite implements AutoCloseable {
             values[cell] = columns[cell % columns.length].applyAsDouble(cell / columns.length);
         }
         return new Matrix(rows, columns.length, values);
+    }
+
+    void serve(String version, Table table) {
+        snapshot = new Snapshot(new DataVersion(version), Map.of(LOANS, table));
     }
 
     RowExpr x() {

@@ -29,7 +29,8 @@ class DamagedArchiveTest {
     @Test
     void aRottenTableDoesNotReplaceItsCopy() throws Exception {
         VersionArchive archive = new VersionArchive(disks.marks());
-        TableId loans = archive.history().getFirst().table();
+        SegmentId loans =
+                Disks.firstSegment(archive, archive.history().getFirst()).id();
         Path table = disks.state().resolve("tables").resolve(loans.hex() + ".table");
         flip(table, 7);
 
@@ -57,6 +58,8 @@ class DamagedArchiveTest {
     @ValueSource(booleans = {true, false})
     void norDoThoseOfAVersionThatIsNoLongerServed(boolean lost) throws Exception {
         Path retired = fingerprintsOfLoans();
+        VersionArchive archive = new VersionArchive(disks.marks());
+        Path waiver = archive.waiver(archive.history().getFirst().table());
         Path next = disks.csv("next", "loans", 1).resolve("loans.csv");
         Files.writeString(next, Files.readString(next).replace("\n7,1.0", "\n7,5.0"));
         try (SiteStore store = open()) {
@@ -68,9 +71,9 @@ class DamagedArchiveTest {
                 flip(retired, 0);
             }
             assertThatThrownBy(() -> store.publish(next.getParent()))
-                    .hasMessageContaining("make an empty file " + retired + ".lost");
+                    .hasMessageContaining("make an empty file " + waiver);
 
-            Files.createFile(Path.of(retired + ".lost"));
+            Files.createFile(waiver);
             assertThat(store.publish(disks.csv("third", "loans", 3))).isNotEqualTo(between);
             assertThat(store.publish(disks.csv("between", "loans", 2))).isEqualTo(between);
         }
@@ -117,7 +120,8 @@ class DamagedArchiveTest {
 
     private Path fingerprintsOfLoans() throws IOException {
         VersionArchive archive = new VersionArchive(disks.marks());
-        return archive.fingerprints(archive.history().getFirst().table());
+        return archive.fingerprints(
+                Disks.firstSegment(archive, archive.history().getFirst()).id());
     }
 
     private SiteStore open() throws IOException {

@@ -51,6 +51,10 @@ record Disks(Path root) {
         return path;
     }
 
+    static Segment firstSegment(VersionArchive archive, Publication.Part part) {
+        return archive.listOf(part.table()).orElseThrow().segments().getFirst();
+    }
+
     List<Path> files(Path folder) throws IOException {
         try (Stream<Path> all = Files.walk(folder)) {
             return all.filter(Files::isRegularFile).sorted().toList();

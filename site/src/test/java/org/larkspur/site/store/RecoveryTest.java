@@ -159,7 +159,7 @@ class RecoveryTest {
     @Test
     void theArchiveHoldsNoSourceFileAndARebuildReadsNone() throws Exception {
         assertThat(disks.files(disks.marks().resolve("archive")))
-                .allMatch(file -> file.toString().matches(".*\\.(table|rows|schema)"));
+                .allMatch(file -> file.toString().matches(".*\\.(table|rows|schema|segments)"));
         OrphanedFiles.delete(source, Set.of());
         OrphanedFiles.delete(disks.state(), Set.of());
         assertServesTheFirstVersion();
@@ -215,10 +215,11 @@ class RecoveryTest {
     @Test
     void aPublicationWhoseTableCannotBeArchivedChangesNothing() throws Exception {
         Path next = disks.csv("next", "loans", 2);
-        String table;
-        try (SiteStore other = SiteStore.open(new Disks(disks.root().resolve("other")).settings(Duration.ZERO), next)) {
-            table = ((StoredTable) other.current().tables().get(Disks.LOANS)).digest();
-        }
+        Disks other = new Disks(disks.root().resolve("other"));
+        SiteStore.open(other.settings(Duration.ZERO), next).close();
+        VersionArchive theirs = new VersionArchive(other.marks());
+        String table =
+                Disks.firstSegment(theirs, theirs.history().getFirst()).id().hex();
         try (SiteStore store = open(Duration.ZERO)) {
             Files.createDirectories(disks.marks().resolve("archive/." + table + ".table.draft/obstacle"));
             assertThatThrownBy(() -> store.publish(next)).isInstanceOf(IOException.class);
@@ -296,7 +297,7 @@ class RecoveryTest {
     @Test
     void whatACrashLeavesIsClearedAway() throws Exception {
         List<Path> files = disks.files(disks.root());
-        Files.write(disks.files(disks.state()).getFirst(), new byte[0]);
+        Files.write(disks.files(disks.state().resolve("tables")).getFirst(), new byte[0]);
         Files.write(disks.state().resolve("drafts/loans.table"), new byte[100]);
         Files.write(disks.state().resolve("drafts/loans.runs"), new byte[100]);
         Files.write(disks.marks().resolve("archive/half-copied.csv"), new byte[100]);
@@ -306,7 +307,7 @@ class RecoveryTest {
 
     @Test
     void aWriteWhileRunningShowsAtOnceAndSilentCorruptionAtTheNextScrub() throws Exception {
-        Path table = disks.files(disks.state()).getFirst();
+        Path table = disks.files(disks.state().resolve("tables")).getFirst();
         FileTime longAgo = FileTime.fromMillis(1000);
         Files.setLastModifiedTime(table, longAgo);
         try (SiteStore store = open(Duration.ZERO)) {
@@ -324,11 +325,9 @@ class RecoveryTest {
 
     private Path copyOfLoans() throws IOException {
         VersionArchive archive = new VersionArchive(disks.marks());
-        return archive.copyOf(archive.publications()
-                .getFirst()
-                .part(Disks.LOANS)
-                .orElseThrow()
-                .table());
+        Publication.Part loans =
+                archive.publications().getFirst().part(Disks.LOANS).orElseThrow();
+        return archive.copyOf(Disks.firstSegment(archive, loans).id());
     }
 
     private SiteStore open(Duration grace) throws IOException {

@@ -9,6 +9,7 @@ import static org.larkspur.site.store.Disks.rows;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -152,7 +154,7 @@ class TableTest {
         checksums[checksums.length - 1] = Checksum.of(lastBlock.putDouble(lastBlock.capacity() - 8, 42));
         var statistics = List.of(new ColumnStatistics(0, 0, 0, 0, 0, 0));
         Footer footer = new Footer(
-                new TableId("large"),
+                new SegmentId("large"),
                 Schema.numeric(List.of("a")),
                 rows,
                 0,
@@ -169,7 +171,9 @@ class TableTest {
             file.write(footer.encode(), rows * 16);
         }
         try (TableFile file = TableFile.map(path).orElseThrow()) {
-            Table table = new MappedTable(new SiteId("s"), LOANS, file);
+            var list = new SegmentList(List.of(new Segment(footer.id(), rows, 0, 0, BigInteger.ZERO, 0)));
+            Table table = new MappedTable(
+                    new SiteId("s"), LOANS, new SegmentedTable(list, List.of(file)), Map.of(), List.of());
             int last = table.blocks() - 1;
             assertThat(table.rows()).isEqualTo(rows);
             assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, (table.rows() - 1) % Table.BLOCK_ROWS))

@@ -1,0 +1,35 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.store.Publication.Part;
+
+/** Takes tables that have been imported through the checks on a new version, and into the archive. It serves nothing. */
+record Publisher(StoreSettings settings, TableDirectory directory, VersionArchive archive, TableRestorer restorer) {
+    /** A version that may be served as soon as the list of versions names it. */
+    record Ready(Publication publication, List<DatasetChange> changes) {}
+
+    /** Datasets that were not delivered carry over. */
+    Ready prepare(Versions versions, List<Part> delivered, DroppedRows drops) throws IOException {
+        Optional<Publication> last = versions.publications().stream().reduce((_, newer) -> newer);
+        Map<DatasetName, Part> parts = new HashMap<>();
+        last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
+        List<Part> known = new ArrayList<>(versions.parts());
+        known.addAll(archive.history());
+        delivered.forEach(part -> parts.put(part.dataset(), part.namedAsIn(known)));
+        Publication next = Publication.of(parts.values(), settings.siteSecret());
+        if (last.isPresent()) {
+            new VersionRule(archive, directory, restorer, settings.threshold().getAsInt()).check(last.get(), next);
+        }
+        new CatalogLimit(settings.site(), directory).check(next);
+        List<DatasetChange> changes = DatasetChange.between(last, next, directory, restorer);
+        drops.check(changes);
+        restorer.keepCopies(delivered, versions.parts());
+        return new Ready(next, changes);
+    }
+}

@@ -1,0 +1,122 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.site.source.RowSource;
+
+/** The rows of some segments, to write them again. Every key and cell has passed its checksum. */
+record StoredRows(List<TableFile> files) implements RowSource {
+    @Override
+    public List<String> columns() {
+        return schema().names();
+    }
+
+    @Override
+    public Schema schema() {
+        return files.getFirst().footer().schema();
+    }
+
+    @Override
+    public boolean hasKeys() {
+        return files.getFirst().footer().hasKeys();
+    }
+
+    @Override
+    public void sendTo(Sink sink) throws IOException {
+        try (Cursor rows = from(0)) {
+            while (rows.hasRow()) {
+                rows.send(rows.key(), sink);
+            }
+        }
+    }
+
+    /** Whether the other's rows are here from that row on, bit for bit, with keys that are greater by as much. */
+    boolean hasAt(long row, StoredRows other) throws IOException {
+        try (Cursor own = from(row);
+                Cursor theirs = other.from(0)) {
+            while (theirs.hasRow() && own.hasRow() && own.key() == theirs.key() + row && own.hasCellsOf(theirs)) {
+                own.skip();
+                theirs.skip();
+            }
+            return !theirs.hasRow();
+        }
+    }
+
+    Cursor from(long row) {
+        return new Cursor(files, row);
+    }
+
+    /** A place among the rows. Ask {@link #hasRow} before each use. */
+    static final class Cursor implements AutoCloseable {
+        private final Deque<TableFile> files;
+        private final BlockBuffer buffer = new BlockBuffer();
+        private long[] keys = {};
+        private double[] cells = {};
+        private int width;
+        private int rowInBlock;
+        private long rowInFile;
+
+        private Cursor(List<TableFile> files, long row) {
+            this.files = new ArrayDeque<>(files);
+            this.rowInFile = row;
+        }
+
+        boolean hasRow() throws IOException {
+            return rowInBlock < keys.length || loadsBlock();
+        }
+
+        long key() {
+            return keys[rowInBlock];
+        }
+
+        /** Gives the row to the sink under that key, and moves on. */
+        void send(long key, Sink sink) throws IOException {
+            sink.accept(key, cells, rowInBlock * width);
+            skip();
+        }
+
+        void skip() {
+            rowInBlock++;
+            rowInFile++;
+        }
+
+        boolean hasCellsOf(Cursor other) {
+            int own = rowInBlock * width;
+            int theirs = other.rowInBlock * other.width;
+            return Arrays.equals(cells, own, own + width, other.cells, theirs, theirs + other.width);
+        }
+
+        private boolean loadsBlock() throws IOException {
+            while (!files.isEmpty() && rowInFile >= files.element().footer().rows()) {
+                rowInFile -= files.remove().footer().rows();
+            }
+            if (files.isEmpty()) {
+                return false;
+            }
+            TableFile file = files.element();
+            int block = (int) (rowInFile / Table.BLOCK_ROWS);
+            width = file.footer().schema().size();
+            rowInBlock = (int) (rowInFile % Table.BLOCK_ROWS);
+            try {
+                keys = file.keys(block);
+                cells = cells.length < keys.length * width ? new double[keys.length * width] : cells;
+                MemorySegment.copy(file.read(block, buffer), ValueLayout.JAVA_DOUBLE, 0, cells, 0, keys.length * width);
+            } catch (UncheckedIOException corrupt) {
+                throw corrupt.getCause();
+            }
+            return true;
+        }
+
+        @Override
+        public void close() {
+            buffer.close();
+        }
+    }
+}

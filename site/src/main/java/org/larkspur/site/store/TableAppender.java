@@ -1,0 +1,210 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.RowSource;
+import org.larkspur.site.source.SourceFiles;
+import org.larkspur.site.store.Publication.Part;
+
+/**
+ * Adds rows to a served table. The segments before the first new key are shared, and the rest are written again with the new rows
+ * among them. The result is the very table that publishing all the rows at once would give.
+ */
+record TableAppender(
+        TableDirectory directory,
+        VersionArchive archive,
+        TableImporter importer,
+        TableRestorer restorer,
+        Secret keySecret) {
+    private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
+
+    /** @return for each dataset in the folder, its table with the folder's rows */
+    List<Part> append(Path folder, Publication served) throws IOException {
+        Map<DatasetName, Path> files = SourceFiles.in(folder);
+        for (Map.Entry<DatasetName, Path> file : files.entrySet()) {
+            if (served.part(file.getKey()).isEmpty()) {
+                throw new ImportException(
+                                "the site has no dataset '%s' to add rows to. It has %s. Name the file after one of them, or %s"
+                                        .formatted(
+                                                file.getKey(),
+                                                served.parts().stream()
+                                                        .map(Part::dataset)
+                                                        .toList(),
+                                                WHOLE))
+                        .in(file.getValue());
+            }
+        }
+        List<Part> parts = new ArrayList<>();
+        for (Part added : importer.first(folder)) {
+            try {
+                parts.add(append(served.part(added.dataset()).orElseThrow(), added));
+            } catch (ImportException e) {
+                throw e.in(files.get(added.dataset()));
+            }
+        }
+        return parts;
+    }
+
+    Part append(Part served, Part added) throws IOException {
+        SegmentedTable old = directory.table(served.table());
+        SegmentedTable fresh = directory.table(added.table());
+        requireKeysAlike(old, fresh);
+        requireColumnsAlike(old.schema(), fresh.schema());
+        Map<String, String> currencies = currenciesOf(served, added);
+        if (old.hasKeys() ? holdsAlready(old, fresh, served.dataset()) : wasAppended(old, fresh, served.dataset())) {
+            return served;
+        }
+        List<Segment> segments = old.list().segments();
+        long firstKey = old.hasKeys() ? fresh.list().segments().getFirst().firstKey() : Long.MAX_VALUE;
+        int kept = (int) segments.stream()
+                .limit(segments.size() - 1L)
+                .takeWhile(segment -> segment.lastKey() < firstKey)
+                .count();
+        RowSource rest = new Merged(
+                new StoredRows(old.files().subList(kept, segments.size())),
+                new StoredRows(fresh.files()),
+                old.hasKeys() ? 0 : old.rows());
+        TableDraft draft = directory.newDraft();
+        SegmentList shared = new SegmentList(segments.subList(0, kept));
+        TableId table = TableWriter.extend(shared, rest, draft, keySecret);
+        importer.install(draft, table, shared);
+        return new Part(served.dataset(), table, added.schema(), currencies);
+    }
+
+    private static void requireKeysAlike(SegmentedTable old, SegmentedTable fresh) throws ImportException {
+        if (old.hasKeys() != fresh.hasKeys()) {
+            throw new ImportException(
+                    old.hasKeys()
+                            ? "it has no column 'key', unlike the dataset that it is to be added to"
+                            : "it has a column 'key', unlike the dataset that it is to be added to. Leave that out, or "
+                                    + WHOLE);
+        } else if (fresh.hasDuplicateKey()) {
+            throw new ImportException(
+                    "column 'key' has a duplicate: two of the new rows have the same key (KEY_MISMATCH)");
+        } else if (old.hasDuplicateKey()) {
+            throw new ImportException(
+                    "two rows that are served already have the same key (KEY_MISMATCH). Correct them, and " + WHOLE);
+        }
+    }
+
+    private static void requireColumnsAlike(Schema old, Schema fresh) throws ImportException {
+        if (!old.equals(fresh)) {
+            throw new ImportException(
+                    "its columns are not those of the dataset that it is to be added to: %s. To change columns or levels, %s"
+                            .formatted(difference(old, fresh), WHOLE));
+        }
+    }
+
+    private static String difference(Schema old, Schema fresh) {
+        return firstAbsent(old, fresh)
+                .map("'%s' is missing"::formatted)
+                .or(() -> firstAbsent(fresh, old).map("'%s' is new"::formatted))
+                .orElseGet(() -> old.differenceFrom(fresh));
+    }
+
+    private static Optional<String> firstAbsent(Schema of, Schema among) {
+        return of.names().stream()
+                .filter(Predicate.not(among.names()::contains))
+                .findFirst();
+    }
+
+    private static Map<String, String> currenciesOf(Part served, Part added) throws ImportException {
+        Map<String, String> currencies = new HashMap<>(served.currencies());
+        for (Map.Entry<String, String> column : added.currencies().entrySet()) {
+            String before = currencies.putIfAbsent(column.getKey(), column.getValue());
+            if (before != null && !before.equals(column.getValue())) {
+                throw new ImportException("column '%s' is in %s, but in %s in the rows that are served"
+                        .formatted(column.getKey(), column.getValue(), before));
+            }
+        }
+        return currencies;
+    }
+
+    /**
+     * Whether every new row is there with the same cells, as when an append is repeated.
+     *
+     * @throws ImportException if not, and yet some key is taken
+     */
+    private boolean holdsAlready(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
+        List<Segment> added = fresh.list().segments();
+        List<Path> near = restorer.fingerprintsOf(
+                old.list().segments().stream()
+                        .filter(segment -> segment.lastKey() >= added.getFirst().firstKey()
+                                && segment.firstKey() <= added.getLast().lastKey())
+                        .toList(),
+                dataset);
+        Fingerprints.Changes changes = Fingerprints.changes(near, restorer.fingerprintsOf(added, dataset));
+        long taken = fresh.rows() - changes.added();
+        if (taken > 0 && changes.added() + changes.altered() > 0) {
+            throw new ImportException(String.format(
+                    Locale.ROOT,
+                    "%,d of its %,d rows have a key that '%s' has already, %,d of them with other values. An append adds only rows with new keys: leave those rows out or, to change them, %s",
+                    taken,
+                    fresh.rows(),
+                    dataset,
+                    changes.altered(),
+                    WHOLE));
+        }
+        return taken > 0;
+    }
+
+    /** Rows without keys may well repeat others. They are taken for a repeated append only if the dataset once grew by exactly them. */
+    private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
+        Set<Long> lengths = archive.history().stream()
+                .filter(part -> part.dataset().equals(dataset))
+                .flatMap(part -> restorer.listOf(part.table()).stream())
+                .map(SegmentList::rows)
+                .collect(Collectors.toSet());
+        for (long length : lengths) {
+            if (lengths.contains(length + fresh.rows())
+                    && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** @param offset is added to the new rows' keys; those of rows without keys are their positions */
+    private record Merged(StoredRows old, StoredRows fresh, long offset) implements RowSource {
+        @Override
+        public List<String> columns() {
+            return old.columns();
+        }
+
+        @Override
+        public Schema schema() {
+            return old.schema();
+        }
+
+        @Override
+        public boolean hasKeys() {
+            return old.hasKeys();
+        }
+
+        @Override
+        public void sendTo(Sink sink) throws IOException {
+            try (StoredRows.Cursor served = old.from(0);
+                    StoredRows.Cursor added = fresh.from(0)) {
+                while (served.hasRow() || added.hasRow()) {
+                    if (!added.hasRow() || (served.hasRow() && served.key() < added.key() + offset)) {
+                        served.send(served.key(), sink);
+                    } else {
+                        added.send(added.key() + offset, sink);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.disk.FileStamp;
+import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.SchemaFile;
+
+class AppendTest {
+    private Disks disks;
+
+    @BeforeEach
+    void makeDisks(@TempDir Path root) {
+        disks = new Disks(root);
+    }
+
+    @Test
+    void rowsThatAreAppendedAnywhereGiveTheVersionOfAWholePublication() throws IOException {
+        Supplier<LongStream> all =
+                () -> LongStream.concat(LongStream.range(-60, 10_500), LongStream.range(20_000, 26_000));
+        try (SiteStore store =
+                open(book(LongStream.concat(LongStream.range(0, 9000), LongStream.range(20_000, 21_000))))) {
+            Pin running = store.pinCurrent();
+            assertThat(store.append(book(LongStream.range(21_000, 26_000))).summary())
+                    .isEqualTo("Appended to: loans (10,000 rows before, 15,000 now: 0 dropped, 5,000 added)");
+            store.append(book(LongStream.range(0, 1500).map(i -> 10_499 - i)));
+            DataVersion grown = store.append(book(LongStream.range(-60, 0))).version();
+
+            Book.assertHolds(store.current(), all.get());
+            Book.assertHolds(running.snapshot(), all.get().filter(key -> (key >= 0 && key < 9000) || key / 1000 == 20));
+            assertThat(store.publish(book(all.get()))).isEqualTo(grown);
+            assertThat(store.keysOf(grown, Disks.LOANS, 0, 5000).plus(store.keysOf(grown, Disks.LOANS, 5000, 11_560)))
+                    .isEqualTo(
+                            store.current().tables().get(Disks.LOANS).holding().keys());
+        }
+    }
+
+    @Test
+    void anAppendWritesOnlyTheLastSegmentAndACorrectionOnlyItsOwn() throws IOException {
+        try (SiteStore store = open(book(LongStream.range(0, 17_000)))) {
+            DataVersion first = store.current().version();
+            Map<Path, Optional<FileStamp>> before = segments();
+            store.append(book(LongStream.range(17_000, 17_400)));
+            assertThat(segments().entrySet())
+                    .hasSize(10)
+                    .filteredOn(before.entrySet()::contains)
+                    .hasSize(8);
+            assertThat(store.current().tables().get(Disks.LOANS).beginnings())
+                    .containsExactly(new Table.Earlier(first, 17_000));
+
+            before = segments();
+            Path corrected = book(LongStream.range(0, 17_400)).resolve("loans.csv");
+            Files.writeString(corrected, Files.readString(corrected).replaceAll("\n(170\\d\\d),", "\n$1,7"));
+            store.publish(corrected.getParent());
+            assertThat(segments().entrySet())
+                    .filteredOn(before.entrySet()::contains)
+                    .hasSize(8);
+            assertThat(store.current().tables().get(Disks.LOANS).beginnings()).isEmpty();
+        }
+    }
+
+    /** The current table's files, on both disks. */
+    private Map<Path, Optional<FileStamp>> segments() throws IOException {
+        VersionArchive archive = new VersionArchive(disks.marks());
+        return archive.listOf(archive.history().getFirst().table()).orElseThrow().segments().stream()
+                .map(segment -> archive.copyOf(segment.id()))
+                .flatMap(copy -> Stream.of(copy, disks.state().resolve("tables").resolve(copy.getFileName())))
+                .collect(Collectors.toMap(file -> file, FileStamp::of));
+    }
+
+    @Test
+    void anAppendThatIsRepeatedChangesNothingEvenAfterAnother() throws IOException {
+        try (SiteStore store = open(csv("key,a", 0, 100, "%d,1"))) {
+            Path january = csv("key,a", 100, 160, "%d,2");
+            store.append(january);
+            DataVersion february = store.append(csv("key,a", 160, 220, "%d,2")).version();
+
+            Published again = store.append(january);
+            assertThat(again.version()).isEqualTo(february);
+            assertThat(again.summary()).startsWith("Not appended, since it has these very rows already: loans");
+        }
+    }
+
+    @Test
+    void rowsWithoutKeysGoToTheEndAndAreARepeatOnlyIfTheyOnceCameTogether() throws IOException {
+        try (SiteStore store = open(csv("a,b", 0, 100, "1,%d"))) {
+            Path likeTheLast = csv("a,b", 40, 100, "1,%d");
+            store.append(likeTheLast);
+            DataVersion grown = store.append(csv("b,a", 0, 70, "%d,2")).version();
+
+            assertThat(store.append(likeTheLast).version()).isEqualTo(grown);
+            double[] cells = store.current().tables().get(Disks.LOANS).block(0).toArray(ValueLayout.JAVA_DOUBLE);
+            assertThat(cells).hasSize(2 * 230).endsWith(2, 69).containsSequence(1, 99, 1, 40);
+            assertRefused(store, csv("key,a,b", 0, 60, "%d,1,1"), "it has a column 'key', unlike");
+            assertRefused(store, csv("a,b", 0, 40, "3,%d"), "TOO_FEW_ROWS");
+        }
+    }
+
+    @Test
+    void aFolderThatCannotBeAppendedChangesNothing() throws IOException {
+        Path first = csv("key,a", 0, 100, "%d,1");
+        Files.copy(first.resolve("loans.csv"), first.resolve("labels.csv"));
+        try (SiteStore store = open(first)) {
+            Path oneOfTwo = csv("key,a", 99, 200, "%d,1");
+            Files.copy(csv("key,a", 100, 200, "%d,1").resolve("loans.csv"), oneOfTwo.resolve("labels.csv"));
+            assertRefused(
+                    store, oneOfTwo, "loans.csv: 1 of its 101 rows have a key that 'loans' has already, 0 of them");
+            assertRefused(store, csv("key,a", 0, 60, "%d,2"), "60 of them with other values");
+            assertRefused(store, csv("key,a", 0, 60, "500,%d"), "two of the new rows have the same key");
+            assertRefused(store, csv("key,a", 100, 140, "%d,1"), "differs from an earlier version in 40 rows");
+            assertRefused(store, csv("key,b", 100, 200, "%d,1"), "'a' is missing");
+            assertRefused(store, csv("key,a,b", 100, 200, "%d,1,1"), "'b' is new");
+            assertRefused(store, csv("a", 100, 200, "%d"), "it has no column 'key'");
+
+            Path misnamed = csv("key,a", 100, 200, "%d,1");
+            Files.move(misnamed.resolve("loans.csv"), misnamed.resolve("october.csv"));
+            assertRefused(store, misnamed, "no dataset 'october' to add rows to. It has [labels, loans]");
+        }
+    }
+
+    @Test
+    void newLevelsAndOtherCurrenciesNeedAWholePublication() throws IOException {
+        Path first = withLevels(csv("key,home,debt", 0, 100, "%d,own,€5"), "own", "rent");
+        try (SiteStore store = open(first)) {
+            Path boats = csv("key,home,debt", 100, 200, "%d,boat,€5");
+            assertRefused(store, boats, "one of the schema's levels");
+            assertRefused(store, withLevels(boats, "own", "rent", "boat"), "'home' has other levels");
+            assertRefused(store, csv("key,home,debt", 100, 200, "%d,rent,£5"), "column 'debt' is in");
+
+            store.append(csv("key,home,debt", 100, 200, "%d,rent,5"));
+            Table loans = store.current().tables().get(Disks.LOANS);
+            assertThat(loans.block(0).toArray(ValueLayout.JAVA_DOUBLE))
+                    .startsWith(1, 5)
+                    .endsWith(2, 5);
+            assertThat(loans.holding().currencies()).containsKey("debt");
+        }
+    }
+
+    private static Path withLevels(Path folder, String... levels) throws IOException {
+        List<Column> columns = List.of(new Column("home", Column.Kind.TEXT, List.of(levels)), Column.number("debt"));
+        new SchemaFile(columns, null, null, null).saveIn(folder, "loans");
+        return folder;
+    }
+
+    private void assertRefused(SiteStore store, Path folder, String reason) throws IOException {
+        DataVersion version = store.current().version();
+        List<List<Path>> files = List.of(disks.files(disks.state()), disks.files(disks.marks()));
+        assertThatThrownBy(() -> store.append(folder))
+                .isInstanceOf(ImportException.class)
+                .hasMessageContaining(reason);
+        assertThat(store.current().version()).isEqualTo(version);
+        assertThat(List.of(disks.files(disks.state()), disks.files(disks.marks())))
+                .isEqualTo(files);
+    }
+
+    private Path csv(String header, int from, int to, String row) throws IOException {
+        Path folder = Files.createTempDirectory(disks.root(), "rows");
+        Files.writeString(
+                folder.resolve("loans.csv"),
+                IntStream.range(from, to)
+                        .mapToObj(row::formatted)
+                        .collect(Collectors.joining("\n", header + "\n", "\n")));
+        return folder;
+    }
+
+    private Path book(LongStream keys) throws IOException {
+        return Book.folder(disks.root(), keys);
+    }
+
+    private SiteStore open(Path first) throws IOException {
+        return SiteStore.open(disks.settings(Duration.ZERO), first);
+    }
+}
