@@ -7,7 +7,7 @@ import org.larkspur.site.SiteConfig;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.SiteStore;
-import scala.Option;
+import picocli.CommandLine.Option;
 
 /** The flags by which an owner says what a folder does to the datasets that are served. */
 public final class PublishOptions {

@@ -58,7 +58,7 @@ final class BlockServer implements GatewayEndpoint {
         versions.keySet().removeIf(version -> !isHeld(version));
         Set<String> digests = versions.values().stream()
                 .flatMap(List::stream)
-                .map(StoredTable::digest)
+                .flatMap(table -> table.segments().stream()).map(StoredTable.Run::digest)
                 .collect(Collectors.toSet());
         return new ShardAssignment(
                 current.version(),
@@ -86,13 +86,14 @@ final class BlockServer implements GatewayEndpoint {
         for (DataVersion version : versions.keySet()) {
             try (Pin pin = store.pin(version).orElse(null)) {
                 for (StoredTable table : pin == null ? List.<StoredTable>of() : remember(pin.snapshot())) {
-                    if (table.digest().equals(digest)) {
-                        return bytesOf(table, block);
-                    }
+                    for (StoredTable.Run segment : table.segments()) {
+                    if (segment.digest().equals(digest)) {
+                        return bytesOf(table, segment.firstBlock() + block);
+                    }}
                 }
             }
         }
-        throw new IOException("no version holds that table");
+        throw new IOException("no version holds that segment");
     }
 
     private byte[] bytesOf(StoredTable table, int block) throws IOException {

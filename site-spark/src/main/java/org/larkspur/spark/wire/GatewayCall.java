@@ -26,6 +26,6 @@ public sealed interface GatewayCall {
     /** Answered with a list of {@link TableMetadata}s. */
     record Describe(DataVersion version) implements GatewayCall {}
 
-    /** Answered with the block's bytes as they are. */
+    /** Answered with the bytes of a segment's block as they are. */
     record Fetch(String digest, int block) implements GatewayCall {}
 }

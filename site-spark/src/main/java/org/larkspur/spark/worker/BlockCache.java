@@ -21,7 +21,7 @@ import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
 import org.larkspur.spark.wire.TableMetadata;
 
-/** A worker's disk. Versions that hold the same table share its copy. */
+/** A worker's disk. Versions that hold the same segment share its copy. */
 final class BlockCache implements AutoCloseable {
     private static final String SUFFIX = ".blocks";
 
@@ -43,7 +43,7 @@ final class BlockCache implements AutoCloseable {
     List<TableCopy> prefetch(DataVersion version, Shard shard, BooleanSupplier abandoned) throws IOException {
         List<TableCopy> tables = tablesOf(version);
         for (TableCopy table : tables) {
-            table.file().prefetch(shard, abandoned);
+            table.prefetch(shard, abandoned);
         }
         return tables;
     }
@@ -63,7 +63,7 @@ final class BlockCache implements AutoCloseable {
             }
         }
         versions.values()
-                .removeIf(tables -> !tables.stream().map(TableCopy::file).allMatch(files::containsValue));
+                .removeIf(tables -> !tables.stream().flatMap(table -> table.files().stream()).allMatch(this::isKept));
         keyHashes.keySet().retainAll(versions.keySet());
         try (var _ = disk.begin();
                 Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
@@ -88,7 +88,7 @@ final class BlockCache implements AutoCloseable {
             if (metadata.holdsKeyHashes()) {
                 hashes.add(metadata);
             } else {
-                copies.add(new TableCopy(metadata, fileFor(metadata)));
+                copies.add(copyOf(metadata));
             }
         }
         keyHashes.put(version, hashes);
@@ -97,10 +97,22 @@ final class BlockCache implements AutoCloseable {
     }
 
     private boolean isCurrent(TableCopy table) {
-        return files.containsValue(table.file()) && table.file().isOnDisk();
+        return table.files().stream().allMatch(file -> isKept(file) && file.isOnDisk());
     }
 
-    synchronized BlockFile fileFor(TableMetadata metadata) throws IOException {
+    private boolean isKept(BlockFile file) {
+        return files.get(file.digest()) == file;
+    }
+
+    synchronized TableCopy copyOf(TableMetadata table) throws IOException {
+        List<BlockFile> ofTable = new ArrayList<>();
+        for (TableMetadata.SegmentMetadata segment : table.segments()) {
+            ofTable.add(fileFor(segment, table.holding().schema().size()));
+        }
+        return new TableCopy(table, ofTable);
+    }
+
+    private BlockFile fileFor(TableMetadata.SegmentMetadata metadata, int cols) throws IOException {
         BlockFile known = files.get(metadata.digest());
         if (known != null && known.isOnDisk()) {
             return known;
@@ -108,7 +120,7 @@ final class BlockCache implements AutoCloseable {
             files.remove(metadata.digest()).close();
         }
         files.put(
-                metadata.digest(), new BlockFile(metadata, folder.resolve(metadata.digest() + SUFFIX), gateway, disk));
+                metadata.digest(), new BlockFile(metadata, cols, folder.resolve(metadata.digest() + SUFFIX), gateway, disk));
         return files.get(metadata.digest());
     }
 

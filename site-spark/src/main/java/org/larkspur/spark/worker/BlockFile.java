@@ -32,12 +32,12 @@ import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.GatewayCall;
 import org.larkspur.spark.wire.GatewayEndpoint;
 import org.larkspur.spark.wire.ObjectCodec;
-import org.larkspur.spark.wire.TableMetadata;
+import org.larkspur.spark.wire.TableMetadata.SegmentMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Some blocks of a table, each at its own place in a sparse file that is named by the table's digest. Nothing records which
+ * Some blocks of a segment, each at its own place in a sparse file that is named by the segment's digest. Nothing records which
  * are there, and nothing is synced. A block is checked whenever it is read, so a hole, a torn write and corruption are all the
  * same miss, and are fetched again.
  *
@@ -49,7 +49,8 @@ final class BlockFile implements AutoCloseable {
     /** One fetch at a time leaves the link idle while a block is encrypted, checked and written. */
     private static final int AT_ONCE = 4;
 
-    private final TableMetadata metadata;
+    private final SegmentMetadata metadata;
+ private final int cols;
     private final Path file;
     private final GatewayEndpoint gateway;
     private final DiskWatch watch;
@@ -58,10 +59,10 @@ final class BlockFile implements AutoCloseable {
     private final Object fileKey;
     private final DirectReader disk;
     private final BitSet prefetched = new BitSet();
-    private volatile PageCachePolicy cachePolicy = PageCachePolicy.ALL;
 
-    BlockFile(TableMetadata metadata, Path file, GatewayEndpoint gateway, DiskWatch watch) throws IOException {
+    BlockFile(SegmentMetadata metadata, int cols, Path file, GatewayEndpoint gateway, DiskWatch watch) throws IOException {
         this.metadata = metadata;
+        this.cols = cols;
         this.file = file;
         this.gateway = gateway;
         this.watch = watch;
@@ -71,7 +72,7 @@ final class BlockFile implements AutoCloseable {
             try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
                 Arena arena = Arena.ofAuto();
                 cells = MappedFiles.plain(
-                        channel.map(FileChannel.MapMode.READ_ONLY, 0, rows() * rowBytes(), arena), arena);
+                        channel.map(FileChannel.MapMode.READ_ONLY, 0, metadata.rows() * rowBytes(), arena), arena);
             }
             fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         }
@@ -79,23 +80,26 @@ final class BlockFile implements AutoCloseable {
     }
 
     /** A checked copy, in that buffer. */
-    MemorySegment read(int block, BlockBuffer buffer) {
+    MemorySegment read(int block, BlockBuffer buffer, boolean direct) {
         try {
-            MemorySegment copy = cachePolicy.includes(block) ? buffer.copyOf(inPlace(block)) : disk.read(block, buffer);
+            MemorySegment copy = direct ? disk.read(block, buffer) : buffer.copyOf(inPlace(block));
             if (matches(copy.asByteBuffer(), block)) {
                 return copy;
             }
         } catch (InternalError pageFault) {
             // So the JVM reports a mapped page that the disk could not deliver.
         }
-        LOG.warn("Block {} of {} is damaged, and is fetched again", block, dataset());
+        LOG.warn("Block {} of {} is damaged, and is fetched again", block, file);
         return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
     }
 
-    /** Leaves the page cache as much of a shard as it can keep. */
-    void expectPassesOf(Shard shard) {
-        cachePolicy = PageCachePolicy.of(shard.rows(rows()), rowBytes());
-    }
+    DirectReader disk() {
+ return disk;
+ }
+
+ String digest() {
+ return metadata.digest();
+ }
 
     /** False once the file has been removed, replaced or cut short. */
     boolean isOnDisk() {
@@ -107,10 +111,10 @@ final class BlockFile implements AutoCloseable {
         }
     }
 
-    /** Fetches what is missing of a shard ahead of a pass, so that the scan's threads do not wait for the network. */
-    void prefetch(Shard shard, BooleanSupplier abandoned) throws IOException {
-        int end = shard.endBlock(rows());
-        for (int first = firstMissing(shard.firstBlock(rows()));
+    /** Fetches those of these blocks that the segment has, and the disk lacks. */
+    void prefetch(int from, int to, BooleanSupplier abandoned) throws IOException {
+        int end = Math.min(to, metadata.checksums().length);
+        for (int first = firstMissing(Math.max(0, from));
                 first < end && !abandoned.getAsBoolean();
                 first = firstMissing(first)) {
             prefetch(first, Math.min(end, first + AT_ONCE));
@@ -138,7 +142,7 @@ final class BlockFile implements AutoCloseable {
         try {
             CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new)).join();
         } catch (CompletionException e) {
-            throw new IOException("blocks of " + dataset() + " could not be fetched", e.getCause());
+            throw new IOException("blocks of " + file + " could not be fetched", e.getCause());
         }
         synchronized (prefetched) {
             prefetched.set(first, end);
@@ -158,7 +162,7 @@ final class BlockFile implements AutoCloseable {
 
     private void write(int block, ByteBuffer bytes) throws IOException {
         if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes, block)) {
-            throw new IOException("the gateway's block " + block + " of " + dataset() + " is damaged");
+            throw new IOException("the gateway's block " + block + " of " + file + " is damaged");
         }
         try (var _ = watch.begin();
                 FileChannel channel = FileChannel.open(file, WRITE)) {
@@ -195,15 +199,7 @@ final class BlockFile implements AutoCloseable {
     }
 
     private long rowBytes() {
-        return (long) metadata.holding().schema().size() * Double.BYTES;
-    }
-
-    private long rows() {
-        return metadata.holding().rows();
-    }
-
-    private DatasetName dataset() {
-        return metadata.holding().dataset();
+        return (long) cols * Double.BYTES;
     }
 
     @Override

@@ -188,7 +188,7 @@ public final class ShardScanner implements AutoCloseable {
         Map<DataVersion, List<TableCopy>> tables = new HashMap<>();
         for (Need need : needs) {
             List<TableCopy> prefetch = copies.prefetch(need.version(), need.shard(), abandoned);
-            prefetch.forEach(table -> table.file().expectPassesOf(need.shard()));
+            prefetch.forEach(table -> table.expectPassesOf(need.shard()));
             tables.put(need.version(), prefetch);
         }
         return tables;

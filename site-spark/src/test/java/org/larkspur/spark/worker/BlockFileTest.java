@@ -38,15 +38,13 @@ class BlockFileTest {
         new Random(1).nextBytes(cells);
         CRC32C crc = new CRC32C();
         crc.update(cells);
-        Holding holding =
-                new Holding(new SiteId("bank"), new DatasetName("loans"), List.of("x"), ROWS, 0, KeyDigest.EMPTY);
         path = folder.resolve("loans.blocks");
         file = new BlockFile(
-                new TableMetadata("loans", false, holding, List.of(), new int[] {(int) crc.getValue()}),
+                new TableMetadata.SegmentMetadata("loans", ROWS, new int[] {(int) crc.getValue()}), 1,
                 path,
                 _ -> cells,
                 new DiskWatch());
-        file.prefetch(Shard.WHOLE, () -> false);
+        file.prefetch(0, 1, () -> false);
     }
 
     @AfterEach
@@ -57,11 +55,11 @@ class BlockFileTest {
 
     @Test
     void aBlockThatIsBeingScannedDoesNotCorruptionWithTheDisk() throws IOException {
-        MemorySegment scanned = file.read(0, buffer);
+        MemorySegment scanned = file.read(0, buffer, false);
         corruption();
 
         assertThat(scanned.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
-        assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+        assertThat(file.read(0, buffer, false).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
         assertThat(Files.readAllBytes(path)).as("the mended file").isEqualTo(cells);
     }
 
