@@ -1,5 +1,6 @@
 package org.larkspur.spark;
 
+import org.larkspur.algebra.fragment.MomentTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.spark.Loans.ALL;
 import static org.larkspur.spark.Loans.column;
@@ -191,6 +192,23 @@ class LostWorkersTest {
         site.store.upkeep(0);
         site.pass(Duration.ZERO);
         assertThat(site.copiesAt(0)).hasSize(1);
+    }
+
+    @Test
+    void afterMoreRowsTheWorkersFetchOnlyTheLastSegmentAndATableOfMomentsHasThemAll() throws IOException {
+        Fragment gram = new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), column(1));
+        site.store.publish(Map.of(Loans.NAME, new Loans(1, 16 * Table.BLOCK_ROWS + 300)));
+        site.pass(Duration.ZERO);
+        Answer before = site.agreed(gram);
+        long fetched = workerGauges().fetchedBytes();
+
+        site.store.publish(Map.of(Loans.NAME, new Loans(1, 17 * Table.BLOCK_ROWS)));
+        site.pass(Duration.ZERO);
+
+        assertThat(((MomentTable) before).cells().values()).endsWith(16 * Table.BLOCK_ROWS + 300);
+        assertThat(((MomentTable) site.agreed(gram)).cells().values()).endsWith(17 * Table.BLOCK_ROWS);
+        assertThat(workerGauges().fetchedBytes() - fetched).as("one block, held twice").isEqualTo(2 * BLOCK_BYTES);
+        assertThat(workerGauges().passesInGateway()).isZero();
     }
 
     @Test

@@ -200,8 +200,9 @@ final class TablesIntoSegments {
     private List<Candidate> candidatesFor(Entry entry, List<Entry> known) {
         List<Candidate> candidates = new ArrayList<>();
         for (Path cells : List.of(storedPath(entry), fileOf(entry, ".table"))) {
-            OldTable.at(cells, fileOf(entry, ".rows")).ifPresent(table -> candidates.add(() -> table));
+            RowMajorTable.at(cells).ifPresent(table -> candidates.add(() -> table));
         }
+        OldTable.at(storedPath(entry), fileOf(entry, ".rows")).ifPresent(table -> candidates.add(() -> table));
         if (!entry.part().schema().isEmpty()) {
             candidates.add(() -> SourceFiles.open(
                     SourceFiles.find(sourceDir, entry.dataset())

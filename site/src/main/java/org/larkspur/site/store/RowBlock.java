@@ -21,7 +21,7 @@ final class RowBlock {
 
     /** All that a segment needs of a block. */
     record Prepared(
-            long[] keys, ByteBuffer cells, byte[] fingerprints, byte[] hash, List<ColumnStatistics> statistics) {}
+            long[] keys, EncodedBlock encoded, byte[] fingerprints, byte[] hash, List<ColumnStatistics> statistics) {}
 
     RowBlock(int width) {
         this.width = width;
@@ -48,8 +48,7 @@ final class RowBlock {
         for (int row = 0; row < rows; row++) {
             prints.putLong(keys[row]).putLong(Fingerprints.hash(cells, row * width, width));
         }
-        ByteBuffer block = ByteBuffer.allocate(rows * width * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        block.asDoubleBuffer().put(cells, 0, rows * width);
+        EncodedBlock block = EncodedBlock.of(keys, cells, rows, width);
         Prepared prepared =
                 new Prepared(Arrays.copyOf(keys, rows), block, prints.array(), hash(prints.array()), statistics());
         rows = 0;

@@ -3,7 +3,6 @@ package org.larkspur.site.store;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.within;
 /** Finds a table's block among its segments. */
 public final class SegmentStarts {
     private final int[] firstBlocks;

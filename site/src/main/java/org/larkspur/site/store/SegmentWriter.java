@@ -1,5 +1,8 @@
 package org.larkspur.site.store;
 
+import org.larkspur.gate.view.ColumnStatistics;
+import java.io.OutputStream;
+import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,33 +27,34 @@ final class SegmentWriter implements AutoCloseable {
     /** A segment's name is known only when it is whole. */
     private static final SegmentId UNNAMED = new SegmentId("open");
 
-    private final RowSource source;
+    private final Schema schema;
+ private final boolean hasKeys;
     private final TableDraft draft;
     private final long secretMark;
     private final KeyTally keyTally;
     private final List<ColumnTally> tallies;
     private final MessageDigest content;
-    private final FileChannel table;
+    private final OutputStream table;
     private final CheckedOutputStream fingerprints;
-    private final IntStream.Builder checksums = IntStream.builder();
-    private final List<long[]> keys = new ArrayList<>();
+    private final BlockIndex.Builder blocks = new BlockIndex.Builder();
     private long rows;
     private long firstKey;
     private long lastKey;
     private boolean duplicate;
 
-    SegmentWriter(RowSource source, TableDraft draft, Secret keySecret) throws IOException {
-        this.source = source;
+    SegmentWriter(Schema schema, boolean hasKeys, TableDraft draft, Secret keySecret) throws IOException {
+        this.schema = schema;
+ this.hasKeys = hasKeys;
         this.draft = draft;
         this.secretMark = KeyTally.markOf(keySecret);
         this.keyTally = new KeyTally(keySecret);
         this.tallies =
-                Stream.generate(ColumnTally::new).limit(source.schema().size()).toList();
-        this.content = SegmentId.digestFor(source.schema());
+                Stream.generate(ColumnTally::new).limit(schema.size()).toList();
+        this.content = SegmentId.digestFor(schema);
         this.fingerprints = new CheckedOutputStream(Files.newOutputStream(draft.fingerprints(UNNAMED)), new CRC32C());
         try {
             this.table =
-                    FileChannel.open(draft.cells(UNNAMED), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+                    Files.newOutputStream(draft.cells(UNNAMED));
         } catch (IOException e) {
             fingerprints.close();
             throw e;
@@ -71,9 +75,8 @@ final class SegmentWriter implements AutoCloseable {
         }
         content.update(block.hash());
         fingerprints.write(block.fingerprints());
-        checksums.add(Checksum.of(block.cells()));
-        keys.add(block.keys());
-        writeFully(block.cells());
+        blocks.add(block.encoded());
+        table.write(block.encoded().bytes());
     }
 
     long rows() {
@@ -81,40 +84,16 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     Segment finish() throws IOException {
-        SegmentId id = source instanceof KeyHashes hashes
-                ? KeyHashes.idFor(keyTally.digest(), hashes.secret())
-                : new SegmentId(HexFormat.of().formatHex(content.digest()));
-        int[] keySums = new int[keys.size()];
-        for (int i = 0; i < keySums.length; i++) {
-            ByteBuffer bytes =
-                    ByteBuffer.allocate(keys.get(i).length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            bytes.asLongBuffer().put(keys.get(i));
-            keySums[i] = Checksum.of(bytes);
-            writeFully(bytes);
-        }
-        writeFully(new Footer(
-                        id,
-                        source.schema(),
-                        rows,
-                        source.hasKeys() ? (double) keyTally.mean() : Double.NaN,
-                        0,
-                        duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest(),
-                        secretMark,
-                        tallies.stream().map(ColumnTally::statistics).toList(),
-                        checksums.build().toArray(),
-                        keySums)
-                .encode());
+        SegmentId id = new SegmentId(HexFormat.of().formatHex(content.digest()));
+        KeyDigest keys = duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest();
+        List<ColumnStatistics> statistics = tallies.stream().map(ColumnTally::statistics).toList();
+        Footer footer = new Footer(id, schema, rows, hasKeys, keys, secretMark, statistics, blocks.build());
+        table.write(footer.encode().array());
         close();
         Files.move(draft.cells(UNNAMED), draft.cells(id), StandardCopyOption.REPLACE_EXISTING);
         Files.move(draft.fingerprints(UNNAMED), draft.fingerprints(id), StandardCopyOption.REPLACE_EXISTING);
         return new Segment(id, rows, firstKey, lastKey, keyTally.sum(), (int)
                 fingerprints.getChecksum().getValue());
-    }
-
-    private void writeFully(ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            table.write(bytes);
-        }
     }
 
     @Override

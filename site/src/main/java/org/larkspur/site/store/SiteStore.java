@@ -375,7 +375,7 @@ public final class SiteStore implements AutoCloseable {
             if (!archive.publications().equals(served)) {
                 archive.record(served);
             }
-            directory.keepOnly(served.isEmpty() ? unlisted : lists, snapshots.keyHashesOf(served));
+            directory.keepOnly(served.isEmpty() ? unlisted : lists);
             archive.keepOnly(parts, lists);
             untidy = false;
         } catch (IOException e) {

@@ -105,7 +105,7 @@ record StoredRows(List<TableFile> files) implements RowSource {
             width = file.footer().schema().size();
             rowInBlock = (int) (rowInFile % Table.BLOCK_ROWS);
             try {
-                keys = file.keys(block);
+                keys = file.keys(block, buffer, false);
                 cells = cells.length < keys.length * width ? new double[keys.length * width] : cells;
                 MemorySegment.copy(file.read(block, buffer), ValueLayout.JAVA_DOUBLE, 0, cells, 0, keys.length * width);
             } catch (UncheckedIOException corrupt) {

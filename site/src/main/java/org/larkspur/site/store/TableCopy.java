@@ -7,12 +7,14 @@ import java.util.Optional;
 
 /** A segment's file that is not being served, and can be checked without mapping it. */
 record TableCopy(Path path, Footer footer) {
-    /** Empty unless the file ends in a sound footer of that segment. The blocks are not checked yet. */
     static Optional<TableCopy> at(Path path, SegmentId segment) {
+        return at(path).filter(copy -> copy.footer.id().equals(segment));
+    }
+
+    /** Empty unless the file ends in a sound footer. The blocks are not checked yet. */
+    static Optional<TableCopy> at(Path path) {
         try (FileChannel file = FileChannel.open(path)) {
-            return Footer.of(file)
-                    .filter(footer -> footer.id().equals(segment))
-                    .map(footer -> new TableCopy(path, footer));
+            return Footer.of(file).map(footer -> new TableCopy(path, footer));
         } catch (IOException _) {
             return Optional.empty();
         }
@@ -20,7 +22,7 @@ record TableCopy(Path path, Footer footer) {
 
     static boolean isSound(Path path, SegmentId segment) {
         return at(path, segment)
-                .filter(copy -> copy.matches(0, copy.footer.blocks()))
+                .filter(copy -> copy.matches(0, copy.footer.blocks().count()))
                 .isPresent();
     }
 

@@ -117,8 +117,8 @@ final class TableDirectory implements AutoCloseable {
     }
 
     /** Deletes all else, drafts included. */
-    void keepOnly(Collection<SegmentList> wanted, Set<SegmentId> keyHashes) throws IOException {
-        Set<SegmentId> segments = new HashSet<>(keyHashes);
+    void keepOnly(Collection<SegmentList> wanted) throws IOException {
+        Set<SegmentId> segments = new HashSet<>();
         wanted.forEach(list -> list.segments().forEach(segment -> segments.add(segment.id())));
         for (SegmentId id : List.copyOf(mapped.keySet())) {
             if (!segments.contains(id)) {

@@ -154,7 +154,7 @@ final class TableRestorer {
                 .filter(known -> known.footer().id().equals(segment.id()))
                 .or(() -> copyOf(segment));
         TableFile original = directory.find(segment.id()).orElseThrow();
-        int blocks = original.footer().blocks();
+        int blocks = original.footer().blocks().count();
         long blockBytes = Math.ceilDiv(original.size(), blocks);
         int from = Math.min(blockToScrub, blocks);
         int to = from + (int) Math.min(blocks - from, Math.ceilDiv(budget, blockBytes));

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,7 +27,8 @@ final class TableWriter implements RowSource.Sink, AutoCloseable {
 
     private record UnderWay(RowBlock block, CompletableFuture<Void> written) {}
 
-    private final RowSource source;
+    private final Schema schema;
+ private final boolean hasKeys;
     private final TableDraft draft;
     private final Secret keySecret;
     private final LongUnaryOperator capacity;
@@ -83,11 +85,12 @@ final class TableWriter implements RowSource.Sink, AutoCloseable {
 
     private TableWriter(
             SegmentList kept, RowSource source, TableDraft draft, Secret keySecret, LongUnaryOperator capacity) {
-        this.source = source;
+        this.schema = source.schema();
+ this.hasKeys = source.hasKeys();
         this.draft = draft;
         this.keySecret = keySecret;
         this.capacity = capacity;
-        this.width = source.schema().size();
+        this.width = schema.size();
         this.segments = new ArrayList<>(kept.segments());
         this.rowsInSegments = kept.rows();
         this.filling = new RowBlock(width);
@@ -144,7 +147,7 @@ final class TableWriter implements RowSource.Sink, AutoCloseable {
     private void add(RowBlock.Prepared block) {
         try {
             if (open == null) {
-                open = new SegmentWriter(source, draft, keySecret);
+                open = new SegmentWriter(schema, hasKeys, draft, keySecret);
             }
             open.add(block);
             if (open.rows() >= capacity.applyAsLong(rowsInSegments)) {
