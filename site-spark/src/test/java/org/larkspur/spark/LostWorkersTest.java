@@ -1,6 +1,5 @@
 package org.larkspur.spark;
 
-import org.larkspur.algebra.fragment.MomentTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.spark.Loans.ALL;
 import static org.larkspur.spark.Loans.column;
@@ -31,6 +30,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -207,7 +207,9 @@ class LostWorkersTest {
 
         assertThat(((MomentTable) before).cells().values()).endsWith(16 * Table.BLOCK_ROWS + 300);
         assertThat(((MomentTable) site.agreed(gram)).cells().values()).endsWith(17 * Table.BLOCK_ROWS);
-        assertThat(workerGauges().fetchedBytes() - fetched).as("one block, held twice").isEqualTo(2 * BLOCK_BYTES);
+        assertThat(workerGauges().fetchedBytes() - fetched)
+                .as("one block, held twice")
+                .isEqualTo(2 * BLOCK_BYTES);
         assertThat(workerGauges().passesInGateway()).isZero();
     }
 

@@ -1,14 +1,16 @@
 package org.larkspur.language.value;
 
-import org.larkspur.algebra.id.DatasetName;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
-import java.util.List;
-import java.util.stream.LongStream;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class KeyMismatchTest {
     private static final FederationMap LOANS = dataset("loans", held("north", 0, 1000), held("south", 1000, 1200));
 
@@ -16,7 +18,8 @@ class KeyMismatchTest {
     void aLenderThatAppendedToOnlyOneOfItsDatasetsIsNamedAlone() {
         var error = KeyMismatch.between(LOANS, dataset("labels", held("north", 0, 1000), held("south", 1000, 1100)));
 
-        assertThat(error).hasMessageEndingWith("'loans' with 200 rows at south, against 'labels' with 100 rows at south");
+        assertThat(error)
+                .hasMessageEndingWith("'loans' with 200 rows at south, against 'labels' with 100 rows at south");
         assertThat(error.hint()).startsWith("Ask south to publish both");
     }
 
@@ -24,14 +27,17 @@ class KeyMismatchTest {
     void aPartnerThatIsBehindIsToldHowManyToAppend() {
         var error = KeyMismatch.between(LOANS, dataset("scores", held("bureau", 0, 1100)));
 
-        assertThat(error.hint()).startsWith("Ask bureau to add the 100 borrowers that it lacks with 'publish --append'");
+        assertThat(error.hint())
+                .startsWith("Ask bureau to add the 100 borrowers that it lacks with 'publish --append'");
     }
 
     @Test
     void aPartnerThatHasRowsWhichALenderHoldsBackSeesEachLendersCount() {
         var error = KeyMismatch.between(dataset("scores", held("bureau", 0, 1240)), LOANS);
 
-        assertThat(error).hasMessageEndingWith("1,240 rows at bureau, against 'loans' with 1,000 rows at north, 200 rows at south");
+        assertThat(error)
+                .hasMessageEndingWith(
+                        "1,240 rows at bureau, against 'loans' with 1,000 rows at north, 200 rows at south");
         assertThat(error.hint()).contains("the 40 borrowers", "or bureau to publish without them");
     }
 
@@ -39,12 +45,14 @@ class KeyMismatchTest {
     void aLenderThatThePartnerLacksAltogetherIsFoundByItsDigest() {
         var error = KeyMismatch.between(LOANS, dataset("scores", held("bureau", 0, 1000)));
 
-        assertThat(error).hasMessageEndingWith("'loans' with 200 rows at south, against 'scores' with none of those keys");
+        assertThat(error)
+                .hasMessageEndingWith("'loans' with 200 rows at south, against 'scores' with none of those keys");
     }
 
     @Test
     void aSiteWithoutKeysIsNamed() {
-        var keyless = new Holding(new SiteId("south"), new DatasetName("labels"), List.of("a"), 200, Double.NaN, KeyDigest.EMPTY);
+        var keyless = new Holding(
+                new SiteId("south"), new DatasetName("labels"), List.of("a"), 200, Double.NaN, KeyDigest.EMPTY);
 
         assertThat(KeyMismatch.between(LOANS, dataset("labels", held("north", 0, 1000), keyless)))
                 .hasMessageEndingWith("a file of south has no column 'key'");
@@ -55,7 +63,8 @@ class KeyMismatchTest {
     }
 
     private static Holding held(String site, long from, long to) {
-        KeyDigest keys = new KeyDigest(0, LongStream.range(from, to).map(key -> key * key).sum());
+        KeyDigest keys = new KeyDigest(
+                0, LongStream.range(from, to).map(key -> key * key).sum());
         return new Holding(new SiteId(site), new DatasetName("any"), List.of("a"), to - from, (double) from, keys);
     }
 }

@@ -58,7 +58,8 @@ final class BlockServer implements GatewayEndpoint {
         versions.keySet().removeIf(version -> !isHeld(version));
         Set<String> digests = versions.values().stream()
                 .flatMap(List::stream)
-                .flatMap(table -> table.segments().stream()).map(StoredTable.Run::digest)
+                .flatMap(table -> table.segments().stream())
+                .map(StoredTable.Run::digest)
                 .collect(Collectors.toSet());
         return new ShardAssignment(
                 current.version(),
@@ -87,9 +88,10 @@ final class BlockServer implements GatewayEndpoint {
             try (Pin pin = store.pin(version).orElse(null)) {
                 for (StoredTable table : pin == null ? List.<StoredTable>of() : remember(pin.snapshot())) {
                     for (StoredTable.Run segment : table.segments()) {
-                    if (segment.digest().equals(digest)) {
-                        return bytesOf(table, segment.firstBlock() + block);
-                    }}
+                        if (segment.digest().equals(digest)) {
+                            return bytesOf(table, segment.firstBlock() + block);
+                        }
+                    }
                 }
             }
         }

@@ -1,10 +1,11 @@
 package org.larkspur.spark.wire;
 
-import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.algebra.catalog.Holding;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.StoredTable;
+
 /** All of a table but its cells. The statistics are the whole site's, so every shard is scanned by the same plan. */
 public record TableMetadata(
         boolean holdsKeyHashes, Holding holding, List<ColumnStatistics> statistics, List<SegmentMetadata> segments) {
@@ -20,7 +21,9 @@ public record TableMetadata(
                         .map(run -> new SegmentMetadata(
                                 run.digest(),
                                 run.rows(),
-                                IntStream.range(run.firstBlock(), run.endBlock()).map(table::checksum).toArray()))
+                                IntStream.range(run.firstBlock(), run.endBlock())
+                                        .map(table::checksum)
+                                        .toArray()))
                         .toList());
     }
 }

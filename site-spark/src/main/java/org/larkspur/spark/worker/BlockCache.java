@@ -63,7 +63,9 @@ final class BlockCache implements AutoCloseable {
             }
         }
         versions.values()
-                .removeIf(tables -> !tables.stream().flatMap(table -> table.files().stream()).allMatch(this::isKept));
+                .removeIf(tables -> !tables.stream()
+                        .flatMap(table -> table.files().stream())
+                        .allMatch(this::isKept));
         keyHashes.keySet().retainAll(versions.keySet());
         try (var _ = disk.begin();
                 Stream<Path> listed = Files.list(Files.createDirectories(folder))) {
@@ -120,7 +122,8 @@ final class BlockCache implements AutoCloseable {
             files.remove(metadata.digest()).close();
         }
         files.put(
-                metadata.digest(), new BlockFile(metadata, cols, folder.resolve(metadata.digest() + SUFFIX), gateway, disk));
+                metadata.digest(),
+                new BlockFile(metadata, cols, folder.resolve(metadata.digest() + SUFFIX), gateway, disk));
         return files.get(metadata.digest());
     }
 

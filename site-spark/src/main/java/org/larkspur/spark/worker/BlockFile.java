@@ -21,13 +21,10 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Checksum;
-import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.DirectReader;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.site.store.MappedFiles;
-import org.larkspur.site.store.PageCachePolicy;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.GatewayCall;
 import org.larkspur.spark.wire.GatewayEndpoint;
@@ -50,7 +47,7 @@ final class BlockFile implements AutoCloseable {
     private static final int AT_ONCE = 4;
 
     private final SegmentMetadata metadata;
- private final int cols;
+    private final int cols;
     private final Path file;
     private final GatewayEndpoint gateway;
     private final DiskWatch watch;
@@ -60,7 +57,8 @@ final class BlockFile implements AutoCloseable {
     private final DirectReader disk;
     private final BitSet prefetched = new BitSet();
 
-    BlockFile(SegmentMetadata metadata, int cols, Path file, GatewayEndpoint gateway, DiskWatch watch) throws IOException {
+    BlockFile(SegmentMetadata metadata, int cols, Path file, GatewayEndpoint gateway, DiskWatch watch)
+            throws IOException {
         this.metadata = metadata;
         this.cols = cols;
         this.file = file;
@@ -94,12 +92,12 @@ final class BlockFile implements AutoCloseable {
     }
 
     DirectReader disk() {
- return disk;
- }
+        return disk;
+    }
 
- String digest() {
- return metadata.digest();
- }
+    String digest() {
+        return metadata.digest();
+    }
 
     /** False once the file has been removed, replaced or cut short. */
     boolean isOnDisk() {

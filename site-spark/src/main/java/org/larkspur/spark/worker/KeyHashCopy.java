@@ -1,14 +1,15 @@
 package org.larkspur.spark.worker;
 
-import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.algebra.catalog.Holding;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
-import java.io.UncheckedIOException;
+
 /** A shard's key hashes, which the worker fetches only when some job first asks for a random fold. It serves one batch of passes. */
 final class KeyHashCopy implements Table {
     private final TableMetadata metadata;

@@ -1,17 +1,18 @@
 package org.larkspur.spark.worker;
 
-import org.larkspur.site.store.BlockBuffer;
-import java.util.function.BooleanSupplier;
-import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.algebra.catalog.Holding;
 import java.io.IOException;
-import java.util.List;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.site.memory.Shard;
+import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.PageCachePolicy;
 import org.larkspur.site.store.SegmentStarts;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.Table;
 import org.larkspur.spark.wire.TableMetadata;
+
 /** A worker's blocks under a dataset's name, in a file for each segment. Tables share the files of the segments that they have in common. */
 final class TableCopy implements Table {
     private final TableMetadata metadata;

@@ -8,18 +8,12 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.KeyDigest;
-import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.spark.wire.TableMetadata;
@@ -40,7 +34,8 @@ class BlockFileTest {
         crc.update(cells);
         path = folder.resolve("loans.blocks");
         file = new BlockFile(
-                new TableMetadata.SegmentMetadata("loans", ROWS, new int[] {(int) crc.getValue()}), 1,
+                new TableMetadata.SegmentMetadata("loans", ROWS, new int[] {(int) crc.getValue()}),
+                1,
                 path,
                 _ -> cells,
                 new DiskWatch());

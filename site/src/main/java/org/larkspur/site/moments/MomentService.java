@@ -1,9 +1,9 @@
 package org.larkspur.site.moments;
 
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

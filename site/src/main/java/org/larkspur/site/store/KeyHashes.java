@@ -1,7 +1,7 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.Sha256;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.view.ColumnStatistics;
@@ -35,7 +36,8 @@ final class KeyHashes implements StoredTable {
         this.table = table;
         this.holding = new Holding(keyed.site(), NAME, List.of("hash"), keyed.rows(), keyed.meanKey(), keyed.keys());
         String salt = HexFormat.of().formatHex(secret.derive("key hashes"));
-        this.segments = table.segments(footer -> Sha256.hex((salt + " " + footer.keys().high() + " " + footer.keys().low()).getBytes(US_ASCII)));
+        this.segments = table.segments(footer -> Sha256.hex(
+                (salt + " " + footer.keys().high() + " " + footer.keys().low()).getBytes(US_ASCII)));
         this.aes = secret.blockHash("random folds");
     }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import javax.crypto.Cipher;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 
 /** The two things that a site works out from its keys: their sum, and the sum of their encryptions under the shared secret. */

@@ -1,11 +1,11 @@
 package org.larkspur.site.store;
 
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -22,14 +22,20 @@ final class MappedTable implements StoredTable {
     private final PageCachePolicy cachePolicy;
     private final int blocksAhead;
 
-    MappedTable(SiteId site, DatasetName dataset, SegmentedTable table, Map<String, String> currencies, List<Earlier> beginnings) {
+    MappedTable(
+            SiteId site,
+            DatasetName dataset,
+            SegmentedTable table,
+            Map<String, String> currencies,
+            List<Earlier> beginnings) {
         this.holding = table.holding(site, dataset, currencies);
         this.files = table.files();
         this.starts = new SegmentStarts(table.list().segments().stream().mapToLong(Segment::rows));
         this.segments = segments(footer -> footer.id().hex());
         this.statistics = IntStream.range(0, cols()).mapToObj(table::statistics).toList();
         this.beginnings = List.copyOf(beginnings);
-        long rowBytes = Math.ceilDiv(files.stream().mapToLong(file -> file.footer().blocks().bytes()).sum(), rows());
+        long rowBytes = Math.ceilDiv(
+                files.stream().mapToLong(file -> file.footer().blocks().bytes()).sum(), rows());
         this.cachePolicy = PageCachePolicy.of(rows(), rowBytes);
         this.blocksAhead = ReadAhead.OF_PROCESS.depthFor(BLOCK_ROWS * rowBytes);
     }
@@ -42,7 +48,7 @@ final class MappedTable implements StoredTable {
     @Override
     public double[] uncheckedRow(long row, int[] columns) {
         int block = (int) (row / BLOCK_ROWS);
- return fileOf(block).uncheckedRow((long) starts.within(block) * BLOCK_ROWS + row % BLOCK_ROWS, columns);
+        return fileOf(block).uncheckedRow((long) starts.within(block) * BLOCK_ROWS + row % BLOCK_ROWS, columns);
     }
 
     @Override
@@ -80,7 +86,10 @@ final class MappedTable implements StoredTable {
 
     List<Run> segments(Function<Footer, String> digest) {
         return IntStream.range(0, files.size())
-                .mapToObj(i -> new Run(digest.apply(files.get(i).footer()), starts.firstBlock(i), files.get(i).footer().rows()))
+                .mapToObj(i -> new Run(
+                        digest.apply(files.get(i).footer()),
+                        starts.firstBlock(i),
+                        files.get(i).footer().rows()))
                 .toList();
     }
 

@@ -3,13 +3,16 @@ package org.larkspur.site.store;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+
 /** Finds a table's block among its segments. */
 public final class SegmentStarts {
     private final int[] firstBlocks;
 
     /** @param rows those of each segment */
     public SegmentStarts(LongStream rows) {
-        this.firstBlocks = IntStream.concat(IntStream.of(0), rows.mapToInt(count -> Math.toIntExact(Math.ceilDiv(count, Table.BLOCK_ROWS)))).toArray();
+        this.firstBlocks = IntStream.concat(
+                        IntStream.of(0), rows.mapToInt(count -> Math.toIntExact(Math.ceilDiv(count, Table.BLOCK_ROWS))))
+                .toArray();
         Arrays.parallelPrefix(firstBlocks, Math::addExact);
     }
 

@@ -1,26 +1,18 @@
 package org.larkspur.site.store;
 
-import org.larkspur.gate.view.ColumnStatistics;
-import java.io.OutputStream;
-import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
-import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.KeyDigest;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.gate.view.ColumnStatistics;
 
 /** Writes one segment's file and fingerprints into a draft, from blocks that come in order. */
 final class SegmentWriter implements AutoCloseable {
@@ -28,7 +20,7 @@ final class SegmentWriter implements AutoCloseable {
     private static final SegmentId UNNAMED = new SegmentId("open");
 
     private final Schema schema;
- private final boolean hasKeys;
+    private final boolean hasKeys;
     private final TableDraft draft;
     private final long secretMark;
     private final KeyTally keyTally;
@@ -44,17 +36,15 @@ final class SegmentWriter implements AutoCloseable {
 
     SegmentWriter(Schema schema, boolean hasKeys, TableDraft draft, Secret keySecret) throws IOException {
         this.schema = schema;
- this.hasKeys = hasKeys;
+        this.hasKeys = hasKeys;
         this.draft = draft;
         this.secretMark = KeyTally.markOf(keySecret);
         this.keyTally = new KeyTally(keySecret);
-        this.tallies =
-                Stream.generate(ColumnTally::new).limit(schema.size()).toList();
+        this.tallies = Stream.generate(ColumnTally::new).limit(schema.size()).toList();
         this.content = SegmentId.digestFor(schema);
         this.fingerprints = new CheckedOutputStream(Files.newOutputStream(draft.fingerprints(UNNAMED)), new CRC32C());
         try {
-            this.table =
-                    Files.newOutputStream(draft.cells(UNNAMED));
+            this.table = Files.newOutputStream(draft.cells(UNNAMED));
         } catch (IOException e) {
             fingerprints.close();
             throw e;
@@ -86,7 +76,8 @@ final class SegmentWriter implements AutoCloseable {
     Segment finish() throws IOException {
         SegmentId id = new SegmentId(HexFormat.of().formatHex(content.digest()));
         KeyDigest keys = duplicate ? KeyDigest.AMBIGUOUS : keyTally.digest();
-        List<ColumnStatistics> statistics = tallies.stream().map(ColumnTally::statistics).toList();
+        List<ColumnStatistics> statistics =
+                tallies.stream().map(ColumnTally::statistics).toList();
         Footer footer = new Footer(id, schema, rows, hasKeys, keys, secretMark, statistics, blocks.build());
         table.write(footer.encode().array());
         close();

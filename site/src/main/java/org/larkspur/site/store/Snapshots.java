@@ -1,14 +1,15 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.id.DatasetName;
-import java.util.HashMap;
 import java.io.IOException;
-import org.larkspur.algebra.catalog.KeyDigest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.Publication.Part;
+
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
 record Snapshots(StoreSettings settings, TableDirectory directory) {
     private static final int MOST_BEGINNINGS = 64;
@@ -19,8 +20,8 @@ record Snapshots(StoreSettings settings, TableDirectory directory) {
         Map<KeyDigest, Table> keyHashes = new HashMap<>();
         for (Part part : publication.parts()) {
             SegmentedTable segments = directory.table(part.table());
-            MappedTable table =
-                    new MappedTable(settings.site(), part.dataset(), segments, part.currencies(), beginningsOf(part, versions));
+            MappedTable table = new MappedTable(
+                    settings.site(), part.dataset(), segments, part.currencies(), beginningsOf(part, versions));
             tables.put(part.dataset(), table);
             if (!segments.hasDuplicateKey()) {
                 keyHashes.put(segments.keys(), new KeyHashes(table, settings.siteSecret()));

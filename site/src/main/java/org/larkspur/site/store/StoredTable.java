@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.util.List;
+
 /** A table that can be copied to another machine block by block, and checked there. */
 public interface StoredTable extends Table {
     /**

@@ -2,9 +2,9 @@ package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.List;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.view.ColumnStatistics;

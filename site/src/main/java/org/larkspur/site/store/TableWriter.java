@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.catalog.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongUnaryOperator;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SortedRows;
@@ -28,7 +28,7 @@ final class TableWriter implements RowSource.Sink, AutoCloseable {
     private record UnderWay(RowBlock block, CompletableFuture<Void> written) {}
 
     private final Schema schema;
- private final boolean hasKeys;
+    private final boolean hasKeys;
     private final TableDraft draft;
     private final Secret keySecret;
     private final LongUnaryOperator capacity;
@@ -86,7 +86,7 @@ final class TableWriter implements RowSource.Sink, AutoCloseable {
     private TableWriter(
             SegmentList kept, RowSource source, TableDraft draft, Secret keySecret, LongUnaryOperator capacity) {
         this.schema = source.schema();
- this.hasKeys = source.hasKeys();
+        this.hasKeys = source.hasKeys();
         this.draft = draft;
         this.keySecret = keySecret;
         this.capacity = capacity;

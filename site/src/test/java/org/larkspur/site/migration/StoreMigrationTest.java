@@ -1,11 +1,9 @@
 package org.larkspur.site.migration;
 
-import org.larkspur.site.store.DroppedRows;
-import org.larkspur.protocol.disk.JsonFile;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
@@ -22,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -182,9 +182,13 @@ class StoreMigrationTest {
     void aMigrationThatWasStoppedBetweenTwoTablesGoesOn(int format) throws IOException {
         unpack(format);
         String oldest = JsonFile.read(root.resolve("marks/publications.json"), ObjectNode.class)
-                .at("/publications/0/parts").valueStream()
+                .at("/publications/0/parts")
+                .valueStream()
                 .filter(part -> part.at("/dataset/name").asText().equals("loans"))
-                .findAny().orElseThrow().at("/table/hex").asText();
+                .findAny()
+                .orElseThrow()
+                .at("/table/hex")
+                .asText();
         stopAt("archive/." + oldest + ".migrated.draft");
 
         assertServesBothVersions();
@@ -196,12 +200,14 @@ class StoreMigrationTest {
         unpack(format);
         Path same = Files.createDirectory(root.resolve("same"));
         Path more = Files.createDirectory(root.resolve("more"));
-        List<String> homes = Files.readAllLines(Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv")));
+        List<String> homes =
+                Files.readAllLines(Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv")));
         Files.write(more.resolve("homes.csv"), homes.subList(0, 61));
         try (SiteStore store = open()) {
             assertThat(store.publish(same)).isEqualTo(versions().getLast());
             assertThat(store.append(more).version()).isNotIn(versions());
-            assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version()).isEqualTo(versions().getLast());
+            assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version())
+                    .isEqualTo(versions().getLast());
         }
     }
 
@@ -218,9 +224,13 @@ class StoreMigrationTest {
             Files.writeString(seal, "1 17600\n");
         }
         Path next = Files.createDirectory(root.resolve("next"));
-        Files.write(next.resolve("loans.csv"), Files.readAllLines(root.resolve("source/loans.csv")).subList(0, 1100));
+        Files.write(
+                next.resolve("loans.csv"),
+                Files.readAllLines(root.resolve("source/loans.csv")).subList(0, 1100));
+        delete("source/.*");
         try (SiteStore store = open()) {
-            assertThatThrownBy(() -> store.publish(next)).hasMessageContaining(sound ? "version in 1 rows" : "is lost or damaged");
+            assertThatThrownBy(() -> store.publish(next))
+                    .hasMessageContaining(sound ? "version in 1 rows" : "is lost or damaged");
         }
     }
 

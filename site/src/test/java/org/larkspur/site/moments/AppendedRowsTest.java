@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.scan.MemoryTable;
 import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.BlockReader;
 import org.larkspur.site.store.Table;
 
 /** A table that is summed on from an earlier version's must be the one that a site with nothing kept would release. */
@@ -60,6 +62,11 @@ class AppendedRowsTest {
         @Override
         public MemorySegment read(int index, BlockBuffer buffer) {
             return table.read(index, buffer);
+        }
+
+        @Override
+        public BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
+            return table.open(index, expected, buffer);
         }
 
         @Override

@@ -62,7 +62,9 @@ class PublishingTest {
             one.close();
             store.upkeep(0);
             assertThat(firstCell(two.snapshot(), "loans")).isEqualTo(1);
-            assertThat(disks.files(disks.state())).as("a segment and a list for each table").hasSize(4);
+            assertThat(disks.files(disks.state()))
+                    .as("a segment and a list for each table")
+                    .hasSize(4);
 
             two.close();
             store.upkeep(0);

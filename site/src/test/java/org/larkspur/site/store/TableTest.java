@@ -1,7 +1,5 @@
 package org.larkspur.site.store;
 
-import java.math.BigInteger;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -11,12 +9,14 @@ import static org.larkspur.site.store.Disks.rows;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -158,7 +158,8 @@ class TableTest {
         Footer footer = new Footer(
                 new SegmentId("large"),
                 Schema.numeric(List.of("a")),
-                rows, true,
+                rows,
+                true,
                 KeyDigest.EMPTY,
                 0,
                 statistics,
@@ -171,7 +172,8 @@ class TableTest {
         }
         try (TableFile file = TableFile.map(path).orElseThrow()) {
             var list = new SegmentList(List.of(new Segment(footer.id(), rows, 0, 0, BigInteger.ZERO, 0)));
- Table table = new MappedTable(new SiteId("s"), LOANS, new SegmentedTable(list, List.of(file)), Map.of(), List.of());
+            Table table = new MappedTable(
+                    new SiteId("s"), LOANS, new SegmentedTable(list, List.of(file)), Map.of(), List.of());
             int last = table.blocks() - 1;
             assertThat(table.rows()).isEqualTo(rows);
             assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, (table.rows() - 1) % Table.BLOCK_ROWS))
