@@ -196,7 +196,7 @@ class LostWorkersTest {
 
     @Test
     void afterMoreRowsTheWorkersFetchOnlyTheLastSegmentAndATableOfMomentsHasThemAll() throws IOException {
-        Fragment gram = new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), column(1));
+        Fragment gram = new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE);
         site.store.publish(Map.of(Loans.NAME, new Loans(1, 16 * Table.BLOCK_ROWS + 300)));
         site.pass(Duration.ZERO);
         Answer before = site.agreed(gram);
