@@ -14,6 +14,9 @@ record Segment(SegmentId id, long rows, long firstKey, long lastKey, BigInteger 
     /** A smaller file costs more to create and sync than to write. */
     private static final int FEWEST_CELLS = 1 << 18;
 
+    /** With its fingerprint, a key takes about the room of so many compressed cells. */
+    private static final int CELLS_FOR_A_KEY = 8;
+
     private static final int FEWEST_ROWS = 4 * Table.BLOCK_ROWS;
 
     /**
@@ -22,7 +25,7 @@ record Segment(SegmentId id, long rows, long firstKey, long lastKey, BigInteger 
      */
     static long capacity(long firstRow, int cols) {
         return Long.highestOneBit(
-                Math.max(firstRow / SHARE_OF_EARLIER_ROWS, Math.max(FEWEST_ROWS, FEWEST_CELLS / (cols + 1))));
+                Math.max(firstRow / SHARE_OF_EARLIER_ROWS, Math.max(FEWEST_ROWS, FEWEST_CELLS / (cols + CELLS_FOR_A_KEY))));
     }
 
     static Segment parse(String line) {
@@ -40,3 +43,4 @@ record Segment(SegmentId id, long rows, long firstKey, long lastKey, BigInteger 
         return id.hex() + " " + rows + " " + firstKey + " " + lastKey + " " + keySum + " " + fingerprintSum + "\n";
     }
 }
+//IMP
