@@ -83,7 +83,7 @@ def estimates(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
     for name in ("logistic descent", "carried vector"):
         with cluster.analyst() as api:
             said = api.explain(*TRAFFIC[name], force=STEPPED).body["estimate"]
-        outcome, passes = _counting_passes(cluster, book, *TRAFFIC[name])
+        outcome, passes = _counting_passes(cluster, *TRAFFIC[name])
         did = outcome.stats | {"passes": round(passes)}
         margins = {"round_trips": 0.05, "passes": 0.05, "bytes_from_sites": 0.3, "bytes_to_sites": 0.3}
         seen = "; ".join(f"{figure.replace('_', ' ')} {said[figure]:,} for {did[figure]:,}" for figure in margins)
@@ -98,7 +98,7 @@ def models(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
 
 def rare_categories(cluster: Cluster, book: LoanData) -> Iterator[Figure]:
     rows = len(book["loans"])
-    outcome, passes = _counting_passes(cluster, book, example("ridge-cg"), RIDGE | RARE_CATEGORIES | {"reg": rows})
+    outcome, passes = _counting_passes(cluster, example("ridge-cg"), RIDGE | RARE_CATEGORIES | {"reg": rows})
     beta = references.ridge(book["loans"][:, 300:], book["margins"], rows)
     yield _against_numpy("CG with rare categories", outcome, {"beta": beta})
 
@@ -162,12 +162,11 @@ def _counting_bytes(cluster: Cluster, script: str, args: dict) -> tuple[Outcome,
     return outcome, sent() - before
 
 
-def _counting_passes(cluster: Cluster, book: LoanData, script: str, args: dict) -> tuple[Outcome, float]:
+def _counting_passes(cluster: Cluster, script: str, args: dict) -> tuple[Outcome, float]:
     """Over the largest lender."""
-    before = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total")
+    before = cluster.metric("lender-01", "larkspur_site_passes_total")
     outcome = cluster.run(script, args, force=STEPPED)
-    scanned = cluster.metric("lender-01", "larkspur_site_scanned_bytes_total") - before
-    return outcome, scanned / (np.count_nonzero(book["lender"] == 1) * book["loans"][0].nbytes)
+    return outcome, cluster.metric("lender-01", "larkspur_site_passes_total") - before
 
 
 def _completed(outcome: Outcome) -> Outcome:

@@ -45,12 +45,16 @@ public final class SiteWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(SiteWarmUp.class);
 
     /** Each burst has a version of its own, so that nothing comes from a cache. */
-    record Plan(int bursts, int iterations, int rows, int cols) {}
+    record Plan(int bursts, int iterations, int rows, int cols, boolean compressible) {}
 
-    /** The first is for the loops over rows. The second is for what runs once a step, which takes thousands of them. */
+    /**
+     * The first is for the loops over rows. The second is for what runs once a step, which takes thousands of them. The third
+     * is for the decoders of compressed columns.
+     */
     static final List<Plan> PLANS = List.of(
-            new Plan(6, 8, 3 * Table.BLOCK_ROWS - 100, 5 * SyntheticRows.RUN),
-            new Plan(3, 60, Table.BLOCK_ROWS - 100, SyntheticRows.RUN));
+            new Plan(6, 8, 3 * Table.BLOCK_ROWS - 100, 5 * SyntheticRows.RUN, false),
+            new Plan(3, 60, Table.BLOCK_ROWS - 100, SyntheticRows.RUN, false),
+            new Plan(1, 8, 3 * Table.BLOCK_ROWS - 100, 5 * SyntheticRows.RUN, true));
 
     private final DryLink link;
     private final Path folder;
@@ -79,8 +83,9 @@ public final class SiteWarmUp {
 
     void follow(Plan plan, Consumer<Verdict> verdicts) throws IOException, InterruptedException {
         // Of the store's own classes: code that was compiled for others would be thrown away at the first job.
-        try (ScratchTable x = new ScratchTable(FEATURES, new SyntheticRows(plan.rows(), plan.cols()), folder);
-                ScratchTable y = new ScratchTable(LABELS, new SyntheticRows(plan.rows(), 1), folder)) {
+        try (ScratchTable x = new ScratchTable(
+                        FEATURES, new SyntheticRows(plan.rows(), plan.cols(), plan.compressible()), folder);
+                ScratchTable y = new ScratchTable(LABELS, new SyntheticRows(plan.rows(), 1, true), folder)) {
             for (int burst = 0; burst < plan.bursts(); burst++) {
                 DataVersion version = new DataVersion("v" + versions++);
                 burst(plan, new Snapshot(version, Map.of(FEATURES, x.table(), LABELS, y.table())), verdicts);

@@ -19,7 +19,7 @@ class SiteWarmUpTest {
         try (Evaluator evaluator = new Evaluator(2, 1 << 20, folder)) {
             SiteWarmUp warmUp = new SiteWarmUp(evaluator, folder, () -> false);
             for (SiteWarmUp.Plan plan : SiteWarmUp.PLANS) {
-                warmUp.follow(new SiteWarmUp.Plan(1, 3, plan.rows(), plan.cols()), verdicts::add);
+                warmUp.follow(new SiteWarmUp.Plan(1, 3, plan.rows(), plan.cols(), plan.compressible()), verdicts::add);
             }
         }
         assertThat(verdicts).isNotEmpty().hasOnlyElementsOfType(Cleared.class);
