@@ -30,6 +30,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -191,6 +192,25 @@ class LostWorkersTest {
         site.store.upkeep(0);
         site.pass(Duration.ZERO);
         assertThat(site.copiesAt(0)).hasSize(1);
+    }
+
+    @Test
+    void afterMoreRowsTheWorkersFetchOnlyTheLastSegmentAndATableOfMomentsHasThemAll() throws IOException {
+        Fragment gram = new Fragment.Moments(ALL, Loans.ordinary(), Loans.ordinary(), RowExpr.ONE);
+        site.store.publish(Map.of(Loans.NAME, new Loans(1, 16 * Table.BLOCK_ROWS + 300)));
+        site.pass(Duration.ZERO);
+        Answer before = site.agreed(gram);
+        long fetched = workerGauges().fetchedBytes();
+
+        site.store.publish(Map.of(Loans.NAME, new Loans(1, 17 * Table.BLOCK_ROWS)));
+        site.pass(Duration.ZERO);
+
+        assertThat(((MomentTable) before).cells().values()).endsWith(16 * Table.BLOCK_ROWS + 300);
+        assertThat(((MomentTable) site.agreed(gram)).cells().values()).endsWith(17 * Table.BLOCK_ROWS);
+        assertThat(workerGauges().fetchedBytes() - fetched)
+                .as("one block, held twice")
+                .isEqualTo(2 * BLOCK_BYTES);
+        assertThat(workerGauges().passesInGateway()).isZero();
     }
 
     @Test

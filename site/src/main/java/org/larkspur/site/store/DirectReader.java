@@ -30,12 +30,21 @@ public final class DirectReader implements AutoCloseable {
     public MemorySegment read(int block, BlockBuffer into) {
         int next = block + depth;
         if (next > block && next * blockBytes < bytes) {
-            file.readAhead(next, blockBytes, buffer -> fill(buffer, next));
+            readAhead(next);
         }
         if (file.take(block, into).isEmpty()) {
             fill(into, block);
         }
         return into.first(lengthOf(block));
+    }
+
+    /** By how many blocks it reads ahead. */
+    public int depth() {
+        return depth;
+    }
+
+    public void readAhead(int block) {
+        file.readAhead(block, blockBytes, buffer -> fill(buffer, block));
     }
 
     private BitSet fill(BlockBuffer buffer, int block) {

@@ -1,5 +1,7 @@
 package org.larkspur.site.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.view.ColumnStatistics;
@@ -24,7 +27,7 @@ final class KeyHashes implements StoredTable {
 
     private final MappedTable table;
     private final Holding holding;
-    private final String digest;
+    private final List<Run> segments;
     private final Cipher aes;
     private int[] checksums;
 
@@ -32,9 +35,9 @@ final class KeyHashes implements StoredTable {
         Holding keyed = table.holding();
         this.table = table;
         this.holding = new Holding(keyed.site(), NAME, List.of("hash"), keyed.rows(), keyed.meanKey(), keyed.keys());
-        this.digest = HexFormat.of()
-                .formatHex(secret.derive(
-                        "key hashes " + keyed.keys().high() + " " + keyed.keys().low()));
+        String salt = HexFormat.of().formatHex(secret.derive("key hashes"));
+        this.segments = table.segments(footer -> Sha256.hex(
+                (salt + " " + footer.keys().high() + " " + footer.keys().low()).getBytes(US_ASCII)));
         this.aes = secret.blockHash("random folds");
     }
 
@@ -67,10 +70,10 @@ final class KeyHashes implements StoredTable {
         return new ColumnStatistics(0, LIMIT, LIMIT / 2, LIMIT / Math.sqrt(12), rows(), 0);
     }
 
-    /** The same for all the tables that have these keys. Hashes made under another secret have another. */
+    /** A digest is the same for all the segments that have the same keys. Hashes made under another secret have another. */
     @Override
-    public String digest() {
-        return digest;
+    public List<Run> segments() {
+        return segments;
     }
 
     /** Only a site with workers asks, and then for every block. */

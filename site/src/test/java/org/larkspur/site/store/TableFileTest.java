@@ -158,7 +158,7 @@ class TableFileTest {
             Schema schema = Schema.numeric(
                     IntStream.range(0, cols).mapToObj(col -> "c" + col).toList());
             var statistics = Collections.nCopies(cols, new ColumnStatistics(0, 0, 0, 0, 0, 0));
-            out.write(new Footer(new TableId("t"), schema, rows, 0, 0, KeyDigest.EMPTY, 0, statistics, index.build())
+            out.write(new Footer(new SegmentId("t"), schema, rows, true, KeyDigest.EMPTY, 0, statistics, index.build())
                     .encode()
                     .array());
         }
