@@ -21,5 +21,17 @@ and those add up to the length of the path, not to 300 times the coefficients ov
 
 Those include what the guess and the skeleton spend of the room that is left.
 
+**Centres and clamps.** Descents with momentum on the tape book and the `cleaned` mix were still stepped. With an intercept, an error in the means is a change of variables too, and is now charged the same way.
+And a clamp had been given an absolute error for rows near a tie, which it does not have.
+
+| The columns' absolute error, as a norm | Before | After | The bound now |
+|---|---|---|---|
+| Tape, logarithms, with an intercept | 6.1e-12 | 1.6e-13 | 2.8e-10 |
+| The same, with gaps filled by means | 2.4e-11 | 1.3e-11 | 9.1e-10 |
+| Filled, clipped and standardized, no intercept | 2.6e-12 | 3.7e-13 | 7.4e-10 |
+
+The first two figures under "before" were taken without the intercept, which did not change them. Without an intercept the tape's descents with a high momentum stay stepped. They are truly sensitive to their means:
+on 8,000 rows the perturbed runs drifted by 1e-11.
+
 **Wrong guess.** That rare categories, with their trace of over a hundred, would spoil the proof under momentum. They spoil only the guess: on `lending_club` it takes 17 to 28 round trips, and with a step of 0.5 and a momentum of 0.9
 it does not settle. The proof does fail on the stand-in at a momentum of 0.95, where the traces widen it 49,000 times and operator norms would not.

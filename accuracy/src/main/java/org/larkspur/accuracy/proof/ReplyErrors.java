@@ -7,7 +7,8 @@ import org.larkspur.planner.loops.LogisticModel;
  * How far the sites' gradient or loss at a point may be from the exact one at the same point: by their own arithmetic, and by rounded
  * values in the rows' recipes, such as the means that centre the columns. No residual is larger than its row's weight.
  *
- * <p>An error in a whole column's scale is left out, since it only moves the point: see {@link #ofScales}.
+ * <p>An error in a whole column's scale is left out, since it only moves the point: see {@link #ofScales}. So is one in its centre, if
+ * an intercept can take that up.
  */
 final class ReplyErrors {
     /** A site may scale a product in place of each cell. */
@@ -25,21 +26,30 @@ final class ReplyErrors {
 
     ReplyErrors(LogisticModel model, Curvature rows, RowErrors errors) {
         this.rows = rows;
-        List<RowErrors.Cell> design = errors.of(model.design());
-        this.absolute = design.stream().mapToDouble(RowErrors.Cell::absolute).toArray();
+        List<RowErrors.Cell> design = errors.ofDesign(model.design());
+        double intercept = design.stream()
+                .filter(cell -> cell.fixed() && cell.isExact())
+                .mapToDouble(RowErrors.Cell::size)
+                .reduce(0, Math::max);
+        double shifts =
+                Norms.of(design.stream().mapToDouble(RowErrors.Cell::shift).toArray()) / intercept;
+        boolean absorbed = shifts < RowErrors.MOST_RELATIVE;
+        this.absolute = design.stream()
+                .mapToDouble(cell -> cell.absolute() - (absorbed ? cell.shift() : 0))
+                .toArray();
         this.relative = design.stream()
                 .mapToDouble(cell -> cell.relative() - cell.common() + OF_A_CELL)
                 .toArray();
         this.ofScales =
-                design.stream().mapToDouble(RowErrors.Cell::common).max().orElseThrow();
+                design.stream().mapToDouble(RowErrors.Cell::common).max().orElseThrow() + (absorbed ? shifts : 0);
         this.ofWeight = errors.of(model.weight()).getFirst().relative();
         this.hasOffset = model.hasOffset();
         this.ofOffset = hasOffset ? errors.of(model.offset()).getFirst().relative() + Norms.PLACE : 0;
     }
 
     /**
-     * With columns that are scaled by S, the loss at w is the unscaled one at S w, and the gradient is S times the one there. This is
-     * how far the cells of S may be from 1.
+     * With the columns X S, the loss at w is that of X at S w, and the gradient is S' times the one there. This is how far S may be
+     * from the identity.
      */
     double ofScales() {
         return ofScales;

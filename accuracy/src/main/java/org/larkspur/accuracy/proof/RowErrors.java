@@ -18,7 +18,7 @@ import org.larkspur.planner.rewrite.RowMemo;
 /** Bounds the error of each column of a recipe, in any row, from the radii of its central values. It sees no row. */
 final class RowErrors {
     private static final double OF_A_FUNCTION = 4 * Norms.PLACE;
-    private static final double MOST_RELATIVE = 0x1p-20;
+    static final double MOST_RELATIVE = 0x1p-20;
 
     private final SentValues sent;
     private final RowMemo<List<Cell>> memo = new RowMemo<>(this::ofStep);
@@ -30,25 +30,29 @@ final class RowErrors {
      * @param size bounds |x|, and is infinite for a dataset's cell
      * @param whole whether it is a small whole number
      * @param common the part of the relative error that is one factor in all rows, as that of a column's deviation is
+     * @param shift the part of the absolute error that is the same in all rows, as that of a column's mean is
+     * @param fixed whether the cell itself is the same in all rows, and as large as its size
      */
-    record Cell(double absolute, double relative, double size, boolean whole, double common) {
+    record Cell(
+            double absolute, double relative, double size, boolean whole, double common, double shift, boolean fixed) {
         static final Cell DATA = new Cell(0, 0, Double.POSITIVE_INFINITY, false);
         static final Cell FLAG = new Cell(0, 0, 1, true);
         static final Cell OF_A_LIBRARY = new Cell(0, OF_A_FUNCTION, Double.POSITIVE_INFINITY, false);
         static final Cell UNKNOWN = new Cell(Double.POSITIVE_INFINITY, 0, Double.POSITIVE_INFINITY, false);
 
         Cell(double absolute, double relative, double size, boolean whole) {
-            this(absolute, relative, size, whole, 0);
+            this(absolute, relative, size, whole, 0, 0, false);
         }
 
         static Cell of(double value, double radius) {
             double size = Math.abs(value);
             if (radius == 0) {
-                return new Cell(0, 0, Double.isNaN(size) ? 0 : size, size == Math.rint(size) && size < 0x1p20);
+                return new Cell(
+                        0, 0, Double.isNaN(size) ? 0 : size, size == Math.rint(size) && size < 0x1p20, 0, 0, true);
             }
             return radius < MOST_RELATIVE * size
-                    ? new Cell(0, radius / size, size, false, radius / size)
-                    : new Cell(radius, 0, size, false);
+                    ? new Cell(0, radius / size, size, false, radius / size, 0, true)
+                    : new Cell(radius, 0, size, false, 0, 0, true);
         }
 
         boolean isExact() {
@@ -66,6 +70,16 @@ final class RowErrors {
 
     List<Cell> of(RowExpr recipe) {
         return memo.of(recipe);
+    }
+
+    /** Of a model's columns. A mask of them all leaves their errors as they are, and makes their fixed column its own. */
+    List<Cell> ofDesign(RowExpr design) {
+        for (int at = 0; at < 2 && design.op().equals(new RowOp.Binary(BinaryOp.MULTIPLY)); at++) {
+            if (of(design.input(at)).equals(List.of(Cell.FLAG))) {
+                return ofDesign(design.input(1 - at));
+            }
+        }
+        return of(design);
     }
 
     void requireCovered(LogisticModel model) {
@@ -125,8 +139,10 @@ final class RowErrors {
     }
 
     private static Cell unary(UnaryOp function, Cell input) {
-        if (function == UnaryOp.NEGATE || function == UnaryOp.ABS) {
+        if (function == UnaryOp.NEGATE) {
             return input;
+        } else if (function == UnaryOp.ABS) {
+            return either(input, input);
         } else if (!input.isExact()) {
             return Cell.UNKNOWN;
         }
@@ -143,14 +159,23 @@ final class RowErrors {
                         ? 1 / Math.abs(row.get(0, Math.min(col, row.cols() - 1)))
                         : Double.POSITIVE_INFINITY;
                 yield right.absolute == 0
-                        ? product(left, new Cell(0, right.relative / (1 - right.relative), size, false, right.common))
+                        ? product(
+                                left,
+                                new Cell(
+                                        0,
+                                        right.relative / (1 - right.relative),
+                                        size,
+                                        false,
+                                        right.common,
+                                        0,
+                                        right.fixed))
                         : Cell.UNKNOWN;
             }
             case POWER ->
                 RangeCheck.isSquare(node) && right.isExact()
                         ? product(left, left)
                         : exact ? Cell.OF_A_LIBRARY : Cell.UNKNOWN;
-            case MIN, MAX -> clamp(left, right);
+            case MIN, MAX -> either(left, right);
             default -> !exact ? Cell.UNKNOWN : function.isLogical() ? Cell.FLAG : Cell.DATA;
         };
     }
@@ -162,10 +187,14 @@ final class RowErrors {
             return new Cell(0, 0, size, left.whole && right.whole && size < 0x1p40);
         }
         Cell larger = left.size >= right.size ? left : right;
+        Cell smaller = left.size >= right.size ? right : left;
         return new Cell(
                 left.absolute + right.absolute + times(left.relative + right.relative, Math.min(left.size, right.size)),
                 larger.relative + Norms.PLACE,
                 size,
+                false,
+                0,
+                left.shift + right.shift + (smaller.fixed ? smaller.radius() : 0),
                 false);
     }
 
@@ -181,16 +210,12 @@ final class RowErrors {
                 left.relative + right.relative + left.relative * right.relative + Norms.PLACE,
                 size,
                 false,
-                left.common + right.common);
+                left.common + right.common,
+                right.fixed ? times(left.shift, right.size) : left.fixed ? times(right.shift, left.size) : 0,
+                false);
     }
 
-    /** The operands can change places only where they are about equal, and so no larger than the smaller of their sizes. */
-    private static Cell clamp(Cell left, Cell right) {
-        Cell wider = either(left, right);
-        double nearTie = times(wider.relative, Math.min(left.size, right.size) + 2 * wider.absolute);
-        return new Cell(wider.absolute + nearTie, wider.relative, wider.size, wider.whole);
-    }
-
+    /** It serves the lesser or greater of two as well, since the ends of a cell's range grow with the cell. */
     private static Cell either(Cell one, Cell other) {
         return new Cell(
                 Math.max(one.absolute, other.absolute),

@@ -145,6 +145,19 @@ class ProvenLoopsTest {
                 .isEqualTo(200);
     }
 
+    /** Charged cell by cell in every turn, the rounding of such means or deviations would be too much. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "X = X * m; y = y * m"})
+    void anInterceptTakesUpTheRoundingOfLargeMeans(String mask) throws InterruptedException {
+        String columns =
+                "Z = X[, 2:8] + 300; X = cbind((Z - colMeans(Z)) / colSds(Z), matrix(1, n, 1))\n" + mask + "\n";
+
+        assertThat(withinItsBound(columns + loop("v = 0.9 * v - 0.1 * G; B = B + v"), Scripts.PREDICTED)
+                        .prediction()
+                        .iterations())
+                .isEqualTo(200);
+    }
+
     @Test
     void whatIsOnlyPrintedComesFromTheSites() throws InterruptedException {
         String script = loop(DESCENT) + "; right = sum((X %*% B[1:8, ] > 0) == y); print(as.integer(right))";
