@@ -54,6 +54,17 @@ final class CellSteps {
         };
     }
 
+    static Step derive(DerivedTable table, double[] out) {
+        DerivedTable.Reader reader = table.new Reader();
+        return tile -> {
+            for (int from = 0; from < tile.count(); from += table.rowsAtOnce()) {
+                int rows = Math.min(table.rowsAtOnce(), tile.count() - from);
+                double[] values = reader.rows(tile::cells, tile.panelRows().list(), from, rows);
+                System.arraycopy(values, 0, out, from * table.cols(), rows * table.cols());
+            }
+        };
+    }
+
     static void gatherColumn(Tile tile, Table table, ColumnView view, int col, double[] out) {
         double scale = view.scales()[col];
         if (view.columns()[col] == ColumnView.CONSTANT) {

@@ -22,11 +22,13 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
 
     /** Empty unless the expression has a {@link RowFormula}. */
     public static Optional<DerivedTable> of(RowExpr expr, Request request) {
-        return RowFormula.of(expr).map(formula -> {
-            Map<DatasetName, Table> tables = new HashMap<>();
-            expr.datasets().forEach(dataset -> tables.put(dataset, request.table(dataset)));
-            return new DerivedTable(formula, tables);
-        });
+        return RowFormula.of(expr).map(formula -> of(formula, expr, request));
+    }
+
+    static DerivedTable of(RowFormula formula, RowExpr expr, Request request) {
+        Map<DatasetName, Table> tables = new HashMap<>();
+        expr.datasets().forEach(dataset -> tables.put(dataset, request.table(dataset)));
+        return new DerivedTable(formula, tables);
     }
 
     @Override

@@ -98,6 +98,10 @@ final class RowCompiler {
             constants.put(out, value.view.scales()[0]);
         } else if (value.view != null) {
             read(value.view, out);
+        } else if (value.narrowed != null) {
+            DerivedTable narrowed = value.narrowed;
+            charge(narrowed.flopsPerRow(), narrowed.bytesPerReader());
+            steps.add(r -> CellSteps.derive(narrowed, r[out]));
         } else {
             compute(value, out);
         }

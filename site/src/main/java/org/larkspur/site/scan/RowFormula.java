@@ -79,10 +79,11 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
 
     /** Empty if the expression is narrow, is very long, or needs more than the row's cells and constants. */
     static Optional<RowFormula> of(RowExpr expr) {
-        if (expr.cols() < FEWEST_COLUMNS || expr.cols() > MOST_COLUMNS) {
-            return Optional.empty();
-        }
-        return isCellwise(expr)
+        return expr.cols() < FEWEST_COLUMNS ? Optional.empty() : evenIfNarrow(expr);
+    }
+
+    static Optional<RowFormula> evenIfNarrow(RowExpr expr) {
+        return expr.cols() <= MOST_COLUMNS && isCellwise(expr)
                 ? Optional.ofNullable(KNOWN.get(expr.lineage(), _ -> new Compiler().compile(expr)))
                 : Optional.empty();
     }

@@ -1,6 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.larkspur.gate.filter.Exemptions;
 import org.larkspur.gate.filter.InnerFilter;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.gate.view.ViewFinder;
+import org.larkspur.site.store.ColumnSets;
 
 /** The values that a program must compute, each once and inputs first, and what else is to be done with them. */
 final class RowGraph {
@@ -30,6 +32,7 @@ final class RowGraph {
     private final Splitter splitter;
     private final ExactScores exactScores;
     private final List<RowExpr> all;
+    private final Map<RowExpr, BitSet> selected = new HashMap<>();
 
     /** Null until a wide filter needs it. */
     private Set<RowExpr> continuous;
@@ -41,6 +44,10 @@ final class RowGraph {
         final Set<InnerFilter> filters = new LinkedHashSet<>(0);
         List<Value> inputs = List.of();
         Split split;
+
+        /** Not null for a few columns of a wide value that are computed without the others. */
+        DerivedTable narrowed;
+
         boolean root;
         boolean kept;
         int uses;
@@ -83,6 +90,9 @@ final class RowGraph {
             byLineage.put(node, value);
             order.add(value);
         }
+        if (view == null && node.op() instanceof RowOp.Select(int[] columns)) {
+            selected.computeIfAbsent(node.input(0), _ -> new BitSet()).or(ColumnSets.of(columns));
+        }
         of(node).kept |= node.op() instanceof RowOp.Keep;
         for (InnerFilter filter : InnerFilter.of(node, views, request.rules(), request)) {
             if (!isWideAndContinuous(filter.vector())) {
@@ -102,7 +112,8 @@ final class RowGraph {
     }
 
     private void link(Value value) {
-        if (value.view != null) {
+        value.narrowed = value.view == null ? narrowed(value.node).orElse(null) : null;
+        if (value.view != null || value.narrowed != null) {
             return;
         }
         List<RowExpr> inputs = value.node.inputs();
@@ -126,6 +137,17 @@ final class RowGraph {
             value.inputs.add(of(input));
             of(input).uses++;
         }
+    }
+
+    /** A script that imputes a whole dataset and then takes a few columns should read only those. */
+    private Optional<DerivedTable> narrowed(RowExpr node) {
+        boolean few = node.op() instanceof RowOp.Select
+                && ColumnSets.areFew(selected.get(node.input(0)), node.input(0).cols());
+        return few
+                ? RowFormula.evenIfNarrow(node)
+                        .filter(RowFormula::isRepeatable)
+                        .map(formula -> DerivedTable.of(formula, node, request))
+                : Optional.empty();
     }
 
     private static boolean tame(Matrix factor) {

@@ -48,6 +48,13 @@ public final class BlockBuffer implements AutoCloseable {
         return pages;
     }
 
+    /** Frees its memory if that is more. */
+    void keepAtMost(long bytes) {
+        if (room.byteSize() > bytes) {
+            free();
+        }
+    }
+
     Decoding decoding() {
         decoding = decoding == null ? new Decoding() : decoding;
         return decoding;

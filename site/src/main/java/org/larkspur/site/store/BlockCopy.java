@@ -9,9 +9,13 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import org.larkspur.kernels.columns.KeyChunk;
 
 /** One reader's private copy of a stored block. Only the parts that it asks for are fetched, each to its own place, and checked there. */
 final class BlockCopy {
+    /** A disk delivers so many unwanted pages sooner than it answers one more request. */
+    private static final int LONGEST_GAP_READ = 4;
+
     /** Hears of a block that is of no use, and gives the exception to throw. */
     interface Damage {
         UncheckedIOException found(boolean unreadable);
@@ -22,7 +26,7 @@ final class BlockCopy {
         /** With the rest of the page in which it starts. It is rounded up coarsely, so that blocks can take over each other's buffers. */
         long bytesInBuffer() {
             long bytes = PAGE + mapped.byteSize();
-            long step = Long.highestOneBit(bytes) / 16;
+            long step = Long.highestOneBit(bytes) / 32;
             return Math.ceilDiv(bytes, step) * step;
         }
     }
@@ -31,7 +35,7 @@ final class BlockCopy {
     final BlockBuffer buffer;
     final BlockDirectory directory;
 
-    /** As long as the block. */
+    /** From the block's first byte on. */
     final MemorySegment bytes;
 
     private final Optional<DirectFile> disk;
@@ -50,8 +54,18 @@ final class BlockCopy {
         this.buffer = buffer;
         this.disk = disk;
         this.pagesRead = pagesRead;
-        this.pages = buffer.pagesFor(original.bytesInBuffer());
-        this.bytes = pages.asSlice(original.start() % PAGE, original.mapped().byteSize());
+        if (disk.isPresent()) {
+            this.pages = buffer.pagesFor(original.bytesInBuffer());
+            this.bytes =
+                    pages.asSlice(original.start() % PAGE, original.mapped().byteSize());
+        } else {
+            // A block of plain rows is never copied whole, so this and a tile's rows together take a plain block's
+            // memory.
+            long most = EncodedBlock.mostBytesAsColumns(original.cols());
+            buffer.keepAtMost(BlockBuffer.inWholePages(most));
+            this.pages = buffer.pagesFor(Math.min(most, original.bytesInBuffer()));
+            this.bytes = pages;
+        }
         this.view = bytes.asByteBuffer();
         int length = BlockDirectory.bytesFor(original.cols());
         fetch(0, length);
@@ -67,6 +81,18 @@ final class BlockCopy {
         return copied + (long) pagesRead.cardinality() * PAGE;
     }
 
+    long[] keys() {
+        int col = original.cols();
+        if (comesOffTheDisk()) {
+            load(ColumnSets.of(col));
+            return KeyChunk.decode(bytes, directory.start(col), original.rows());
+        }
+        int length = directory.start(col + 1) - directory.start(col);
+        copy(directory.start(col), bytes, 0, length);
+        check(0, length, directory.checksum(col));
+        return KeyChunk.decode(bytes, 0, original.rows());
+    }
+
     /** Fetches and checks these columns' chunks. */
     void load(BitSet columns) {
         fetch(columns);
@@ -75,15 +101,9 @@ final class BlockCopy {
         }
     }
 
-    /** Where most of a stretch is wanted, a disk delivers all of it sooner than its pieces. */
     void fetch(BitSet columns) {
-        int first = columns.nextSetBit(0);
-        if (first >= 0 && comesOffTheDisk() && 2 * columns.cardinality() > columns.length() - first) {
-            fetch(directory.start(first), directory.start(columns.length()));
-            return;
-        }
         BitSet wanted = new BitSet();
-        for (; first >= 0; first = columns.nextSetBit(columns.nextClearBit(first))) {
+        for (int first = columns.nextSetBit(0); first >= 0; first = columns.nextSetBit(columns.nextClearBit(first))) {
             copyOrList(directory.start(first), directory.start(columns.nextClearBit(first)), wanted);
         }
         read(wanted);
@@ -104,6 +124,11 @@ final class BlockCopy {
     }
 
     private void read(BitSet wanted) {
+        for (int gap = wanted.nextClearBit(Math.max(0, wanted.nextSetBit(0))); gap < wanted.length(); ) {
+            int end = wanted.nextSetBit(gap);
+            wanted.set(gap, end, end - gap <= LONGEST_GAP_READ);
+            gap = wanted.nextClearBit(end);
+        }
         wanted.andNot(pagesRead);
         if (!wanted.isEmpty()) {
             touchingMapping(() -> disk.orElseThrow().read(original.start() / PAGE * PAGE, wanted, pages));

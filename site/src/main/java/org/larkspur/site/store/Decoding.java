@@ -15,6 +15,7 @@ final class Decoding implements AutoCloseable {
         return rows.pagesFor(bytes);
     }
 
+    /** It may be used again. */
     @Override
     public void close() {
         rows.close();

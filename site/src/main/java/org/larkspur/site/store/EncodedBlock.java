@@ -41,6 +41,12 @@ record EncodedBlock(byte[] bytes, int checksum, int directoryChecksum, int cells
         return new EncodedBlock(block.array(), Checksum.of(block.array()), Checksum.of(directory), Checksum.of(plain));
     }
 
+    /** Of a block that is stored by columns, with its directory and keys. */
+    static long mostBytesAsColumns(int cols) {
+        return BlockDirectory.bytesFor(cols)
+                + (long) ((MOST_SHARE_AS_COLUMNS * cols + 2) * Table.BLOCK_ROWS * Double.BYTES);
+    }
+
     private static List<byte[]> chunks(double[] cells, int rows, int cols, Function<long[], byte[]> encoder) {
         List<byte[]> chunks = new ArrayList<>(cols + 1);
         long[][] columns = new long[Math.min(cols, COLUMNS_AT_ONCE)][rows];

@@ -35,6 +35,7 @@ final class RowBlockReader extends StoredBlockReader {
         int start = block.directory.start(0);
         int end = block.directory.start(cols);
         int pieceBytes = PIECE_ROWS * cols * Double.BYTES;
+        block.buffer.decoding().close();
         block.fetch(ColumnSets.all(cols));
         for (int at = start, row = 0; at < end; at += pieceBytes, row += PIECE_ROWS) {
             block.check(at, Math.min(end, at + pieceBytes), block.directory.pieceChecksum(row));

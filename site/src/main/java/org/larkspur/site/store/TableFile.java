@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.columns.ChunkDecoder;
-import org.larkspur.kernels.columns.KeyChunk;
 import org.larkspur.protocol.disk.FileStamp;
 
 /**
@@ -124,9 +123,7 @@ final class TableFile implements AutoCloseable {
 
     /** A block's keys, which have passed their checksum. What the buffer held is lost. */
     long[] keys(int index, BlockBuffer buffer, boolean direct) {
-        BlockCopy block = copy(index, buffer, direct, new BitSet());
-        block.load(ColumnSets.of(cols()));
-        return KeyChunk.decode(block.bytes, block.directory.start(cols()), footer.rowsIn(index));
+        return copy(index, buffer, direct, new BitSet()).keys();
     }
 
     private BlockCopy copy(int index, BlockBuffer buffer, boolean direct, BitSet pagesRead) {

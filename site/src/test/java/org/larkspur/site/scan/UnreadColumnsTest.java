@@ -135,6 +135,8 @@ class UnreadColumnsTest {
             lender.assertRight(lender.ask(product), product.asCross());
             assertThat(lender.ask(new Fragment.Moments(cohort, x, x, RowExpr.ONE)))
                     .isInstanceOf(Cleared.class);
+            RowExpr clipped = zip(all, BinaryOp.MAX, -2);
+            lender.assertAnswers(new Fragment.Sums(cohort, clipped.select(7, 300, 12)));
             ScanGauges narrow = lender.evaluator().gauges();
             lender.assertAnswers(new Fragment.Sums(EVERYONE, all));
             ScanGauges both = lender.evaluator().gauges();
