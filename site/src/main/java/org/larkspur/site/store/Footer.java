@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -16,25 +17,23 @@ import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.view.ColumnStatistics;
 
 /**
- * What follows the blocks in a table's file. After it come its own length and checksum.
+ * What follows the blocks in a segment's file. After it come its own length and checksum.
  *
  * @param secretMark which secret the key digest was made under
  */
 record Footer(
-        TableId id,
+        SegmentId id,
         Schema schema,
         long rows,
-        double meanKey,
-        long meanKeyRest,
+        boolean hasKeys,
         KeyDigest keys,
         long secretMark,
         List<ColumnStatistics> statistics,
         BlockIndex blocks) {
     private static final int FORMAT = 3;
 
-    boolean hasKeys() {
-        return !Double.isNaN(meanKey);
-    }
+    /** A table may have hundreds of segments, and thousands of levels. */
+    private static final Interner<Schema> SCHEMAS = Interner.newWeakInterner();
 
     int rowsIn(int block) {
         return (int) Math.min(Table.BLOCK_ROWS, rows - (long) block * Table.BLOCK_ROWS);
@@ -51,8 +50,7 @@ record Footer(
         out.writeInt(FORMAT);
         out.writeUTF(id.hex());
         out.writeLong(rows);
-        out.writeDouble(meanKey);
-        out.writeLong(meanKeyRest);
+        out.writeBoolean(hasKeys);
         out.writeLong(keys.high());
         out.writeLong(keys.low());
         out.writeLong(secretMark);
@@ -104,10 +102,9 @@ record Footer(
     }
 
     private static Footer decode(DataInputStream in) throws IOException {
-        TableId id = new TableId(in.readUTF());
+        SegmentId id = new SegmentId(in.readUTF());
         long rows = in.readLong();
-        double meanKey = in.readDouble();
-        long meanKeyRest = in.readLong();
+        boolean hasKeys = in.readBoolean();
         KeyDigest keys = new KeyDigest(in.readLong(), in.readLong());
         long secretMark = in.readLong();
         List<Column> columns = new ArrayList<>();
@@ -118,6 +115,6 @@ record Footer(
                     in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readLong(), in.readLong()));
         }
         BlockIndex blocks = BlockIndex.read(in, Math.toIntExact(Math.ceilDiv(rows, Table.BLOCK_ROWS)));
-        return new Footer(id, new Schema(columns), rows, meanKey, meanKeyRest, keys, secretMark, statistics, blocks);
+        return new Footer(id, SCHEMAS.intern(new Schema(columns)), rows, hasKeys, keys, secretMark, statistics, blocks);
     }
 }

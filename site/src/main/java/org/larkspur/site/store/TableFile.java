@@ -14,8 +14,8 @@ import org.larkspur.kernels.columns.ChunkDecoder;
 import org.larkspur.protocol.disk.FileStamp;
 
 /**
- * A table's file, mapped whole: one {@link EncodedBlock} after another, and then its {@link Footer}. So the file
- * alone is enough to write the table again.
+ * A segment's file, mapped whole: one {@link EncodedBlock} after another, and then its {@link Footer}. So the file
+ * alone is enough to write the segment again.
  *
  * <p>Whoever computes from a block gets a private copy that has passed its checksum. A check in place would not see the
  * bytes that the reader saw, since a page may be dropped and come off the disk again at any time.
@@ -42,24 +42,13 @@ final class TableFile implements AutoCloseable {
 
     /** Empty if the file is missing or its footer is damaged. The blocks are not checked yet. */
     static Optional<TableFile> map(Path path) {
-        return map(path, Optional.empty());
-    }
-
-    /** For a file whose footer has been read already. */
-    static Optional<TableFile> map(Path path, Footer footer) {
-        return map(path, Optional.of(footer));
-    }
-
-    private static Optional<TableFile> map(Path path, Optional<Footer> known) {
         Optional<FileStamp> stamp = FileStamp.of(path);
         Arena arena = Arena.ofShared();
         Optional<TableFile> file;
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes =
                     MappedFiles.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
-            file = (known.isPresent() ? known : Footer.of(channel))
-                    .filter(footer -> footer.blocks().bytes() <= bytes.byteSize())
-                    .map(footer -> new TableFile(path, stamp, arena, bytes, footer));
+            file = Footer.of(channel).map(footer -> new TableFile(path, stamp, arena, bytes, footer));
         } catch (IOException e) {
             file = Optional.empty();
         }

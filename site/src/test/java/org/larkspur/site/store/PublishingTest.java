@@ -62,12 +62,14 @@ class PublishingTest {
             one.close();
             store.upkeep(0);
             assertThat(firstCell(two.snapshot(), "loans")).isEqualTo(1);
-            assertThat(disks.files(disks.state())).as("both tables").hasSize(2);
+            assertThat(disks.files(disks.state()))
+                    .as("a segment and a list for each table")
+                    .hasSize(4);
 
             two.close();
             store.upkeep(0);
             assertThat(store.pin(old)).isEmpty();
-            assertThat(disks.files(disks.state())).hasSize(1);
+            assertThat(disks.files(disks.state())).hasSize(2);
             assertThat(store.intact()).isTrue();
             assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
         }
