@@ -11,6 +11,9 @@ public final class ChunkEncoder {
     private static final int LARGEST_DICTIONARY = 256;
     private static final int HASH_BITS = 10;
 
+    /** One value in so many is looked at to find the commonest. */
+    private static final int SAMPLE_STEP = 7;
+
     /** Dictionaries and sparse chunks are decoded a value at a time, so they must be this much smaller to be chosen. */
     private static final double WORTH_A_SLOWER_DECODER = 0.8;
 
@@ -22,7 +25,9 @@ public final class ChunkEncoder {
             throw new IllegalArgumentException("a chunk cannot have " + values.length + " rows");
         }
         byte[] dense = dense(values);
-        return smaller(sparse(values), WORTH_A_SLOWER_DECODER, dense);
+        return Encoding.sparseValues(values.length) < WORTH_A_SLOWER_DECODER * dense.length
+                ? smaller(sparse(values), WORTH_A_SLOWER_DECODER, dense)
+                : dense;
     }
 
     private static byte[] dense(long[] values) {
@@ -62,7 +67,7 @@ public final class ChunkEncoder {
     private static Optional<byte[]> dictionary(long[] values, double limit) {
         long[] entries = new long[LARGEST_DICTIONARY];
         short[] slots = new short[1 << HASH_BITS];
-        long[] codes = new long[values.length];
+        byte[] places = new byte[values.length];
         int size = 0;
         for (int i = 0; i < values.length; i++) {
             int slot = (Long.hashCode(values[i] ^ (values[i] >>> 44)) * 0x9E37_79B9) >>> (Integer.SIZE - HASH_BITS);
@@ -76,11 +81,13 @@ public final class ChunkEncoder {
                 entries[size++] = values[i];
                 slots[slot] = (short) size;
             }
-            codes[i] = slots[slot] - 1L;
+            places[i] = (byte) (slots[slot] - 1);
         }
         ByteBuffer out = Encoding.DICTIONARY.begin(dictionaryBytes(size, values.length));
         out.putChar((char) size);
         Arrays.stream(entries, 0, size).forEach(out::putLong);
+        long[] codes = new long[values.length];
+        Arrays.setAll(codes, i -> Byte.toUnsignedLong(places[i]));
         PackedCodes.write(codes, PackedCodes.bitsOf(size - 1L), out);
         return Optional.of(out.array());
     }
@@ -91,20 +98,20 @@ public final class ChunkEncoder {
                 + PackedCodes.bytes(rows, PackedCodes.bitsOf(size - 1L));
     }
 
-    /** Empty unless a quarter of the values are the same. */
+    /** Empty unless about a quarter of the values are the same. */
     private static Optional<byte[]> sparse(long[] values) {
         long common = commonest(values);
-        if (count(values, common) < values.length / 4) {
+        if (count(values, common, SAMPLE_STEP) * SAMPLE_STEP < values.length / 4) {
             return Optional.empty();
         }
         long[] bits = new long[Math.ceilDiv(values.length, Long.SIZE)];
         long[] others = new long[values.length];
         int count = 0;
         for (int i = 0; i < values.length; i++) {
-            if (values[i] != common) {
-                bits[i / Long.SIZE] |= 1L << i;
-                others[count++] = values[i];
-            }
+            long other = PackedCodes.differ(values[i], common) & 1;
+            bits[i / Long.SIZE] |= other << i;
+            others[count] = values[i];
+            count += (int) other;
         }
         if (count == 0) {
             return Optional.empty();
@@ -120,18 +127,18 @@ public final class ChunkEncoder {
     private static long commonest(long[] values) {
         long leader = 0;
         int lead = 0;
-        for (long value : values) {
-            leader = lead == 0 ? value : leader;
-            lead += value == leader ? 1 : -1;
+        for (int i = 0; i < values.length; i += SAMPLE_STEP) {
+            leader = lead == 0 ? values[i] : leader;
+            lead += values[i] == leader ? 1 : -1;
         }
-        return count(values, leader) > count(values, 0) ? leader : 0;
+        return count(values, leader, SAMPLE_STEP) > count(values, 0, SAMPLE_STEP) ? leader : 0;
     }
 
-    private static int count(long[] values, long wanted) {
-        int count = 0;
-        for (long value : values) {
-            count += value == wanted ? 1 : 0;
+    static int count(long[] values, long wanted, int step) {
+        long count = 0;
+        for (int i = 0; i < values.length; i += step) {
+            count += 1 + PackedCodes.differ(values[i], wanted);
         }
-        return count;
+        return (int) count;
     }
 }

@@ -19,6 +19,11 @@ final class PackedCodes {
         return Long.SIZE - Long.numberOfLeadingZeros(code);
     }
 
+    /** All ones if they differ, and otherwise zero. A branch on a column's gaps or zeros would often be mispredicted. */
+    static long differ(long a, long b) {
+        return ((a - b) | (b - a)) >> (Long.SIZE - 1);
+    }
+
     static long largest(int bits) {
         return bits == 0 ? 0 : -1L >>> -bits;
     }
@@ -33,18 +38,26 @@ final class PackedCodes {
 
     static void write(long[] codes, int bits, ByteBuffer out) {
         long[] words = new long[bytes(codes.length, bits) / Long.BYTES];
-        for (int i = 0; i < codes.length && bits > 0; i++) {
-            int bit = i / STREAMS * bits;
-            int word = bit / Long.SIZE * STREAMS + i % STREAMS;
-            words[word] |= codes[i] << bit;
-            if (bit % Long.SIZE + bits > Long.SIZE) {
-                words[word + STREAMS] |= codes[i] >>> -bit;
+        for (int stream = 0; stream < STREAMS && bits > 0; stream++) {
+            long word = 0;
+            int used = 0;
+            int at = stream;
+            for (int i = stream; i < codes.length; i += STREAMS) {
+                word |= codes[i] << used;
+                used += bits;
+                if (used >= Long.SIZE) {
+                    words[at] = word;
+                    at += STREAMS;
+                    used -= Long.SIZE;
+                    word = used == 0 ? 0 : codes[i] >>> (bits - used);
+                }
+            }
+            if (used > 0) {
+                words[at] = word;
             }
         }
-        out.put((byte) bits);
-        for (long word : words) {
-            out.putLong(word);
-        }
+        out.put((byte) bits).asLongBuffer().put(words);
+        out.position(out.position() + words.length * Long.BYTES);
     }
 
     static long get(MemorySegment bytes, long at, int index) {
