@@ -5,6 +5,7 @@ Plants rot in a real table of over 8 GiB, which may not fit in memory, and whose
 """
 
 import argparse
+import mmap
 import sys
 import time
 from pathlib import Path
@@ -33,17 +34,26 @@ class _Cells:
         return np.random.default_rng(rows[0]).uniform(-1, 1, (len(rows), COLS))
 
 
-def trial(cluster: Cluster, expected: dict, name: str, rotten_row: int | None) -> bool:
+def _place_of(cell: np.ndarray, folder: Path) -> tuple[Path, int]:
+    """Random cells do not compress, so each is in one of the site's files with its own eight bytes."""
+    for table in folder.glob("**/tables/*.table"):
+        with table.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            if (offset := content.find(cell.tobytes())) >= 0:
+                return table, offset
+    raise LookupError(f"no table in {folder} holds the cell")
+
+
+def trial(cluster: Cluster, expected: dict, name: str, rotten_cell: np.ndarray | None) -> bool:
     """A job may fail by name if the rebuild takes over 120 s. The next one must then complete."""
+    place = None if rotten_cell is None else _place_of(rotten_cell, Path(cluster.nodes[SITE]["dir"]))
     output, started = Path(cluster.nodes[SITE]["output"]), time.monotonic()
     found_before = output.read_text().count("The store is damaged")
     with cluster.analyst() as api:
         job_id = api.submit(*WORK.submission()).body["id"]
-        if rotten_row is not None:
+        if place is not None:
             eventually(lambda: api.job(job_id).get("stats", {}).get("round_trips", 0) >= 4, PATIENCE, "four trips")
-            table = max(Path(cluster.nodes[SITE]["dir"]).rglob("*.table"), key=lambda file: file.stat().st_size)
             with stopped(cluster.nodes[SITE]["pid"]):
-                flip(table, [8 * COLS * rotten_row + EXPONENT_BYTE])
+                flip(place[0], [place[1] + EXPONENT_BYTE])
         job = api.wait(job_id, PATIENCE)
         if (job.get("error") or {}).get("code") == "SITE_UNREACHABLE":
             print(f"{name}: the job failed with SITE_UNREACHABLE, and is submitted again")
@@ -56,7 +66,7 @@ def trial(cluster: Cluster, expected: dict, name: str, rotten_row: int | None) -
         f"{error:.1e}; rot was found {found} times",
         flush=True,
     )
-    return error <= TOLERANCE and found == (rotten_row is not None) and job["attempt"] == 1
+    return error <= TOLERANCE and found == (place is not None) and job["attempt"] == 1
 
 
 def main() -> int:
@@ -66,11 +76,12 @@ def main() -> int:
     source = folder / "data" / SITE / "loans.parquet"
     if not source.exists():
         parquet.write(source, np.arange(ROWS), _Cells(), np.arange(ROWS))
-    expected = WORK.answer({"loans": [parquet.Table(source, ROWS, COLS)]})
+    loans = parquet.Table(source, ROWS, COLS)
+    expected = WORK.answer({"loans": [loans]})
     # One cell each, in blocks that the scrub would take minutes to come to.
-    rows = {"sound": None, "rot in the last block": ROWS - 1, "rot in mid-table": 3 * ROWS // 4}
+    cells = {"sound": None, "rot in the last block": loans[ROWS - 1, 0], "rot in mid-table": loans[3 * ROWS // 4, 0]}
     with running_cluster(folder / "cluster", folder / "data") as cluster:
-        passed = [trial(cluster, expected, name, row) for name, row in rows.items()]
+        passed = [trial(cluster, expected, name, cell) for name, cell in cells.items()]
     return 0 if all(passed) else 1
 
 
