@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,7 +137,8 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
 
     private static List<List<String>> rowsOf(List<String> lines, Format format) throws IOException {
         List<List<String>> rows = new ArrayList<>();
-        try (CsvParser parser = TextFile.parser(new StringReader(String.join("\n", lines)), format)) {
+        Reader text = TextFile.withPlainQuotes(Reader.of(String.join("\n", lines)), format);
+        try (CsvParser parser = TextFile.parser(text, format.between())) {
             for (List<String> row = new ArrayList<>(); TextFile.next(parser, row); ) {
                 rows.add(List.copyOf(row));
             }

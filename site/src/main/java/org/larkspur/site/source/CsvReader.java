@@ -1,11 +1,9 @@
 package org.larkspur.site.source;
 
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -66,6 +64,20 @@ final class CsvReader extends FormatReader {
         new Pass(fields, sink).run();
     }
 
+    private static final class Line {
+        final List<String> texts;
+        final long lines;
+
+        /** Null if they are left to be decoded in the line's turn, when it is known to be a row and has its number. */
+        final double[] cells;
+
+        Line(List<String> texts, double[] cells) {
+            this.texts = texts;
+            this.lines = linesOf(texts);
+            this.cells = cells;
+        }
+    }
+
     /** One reading of the file. It sends each row once it has seen the next, since the last may be a line of totals. */
     private final class Pass {
         private final List<Field> fields;
@@ -73,7 +85,7 @@ final class CsvReader extends FormatReader {
         private final int[] positions;
         private final int[] unnamed;
         private final int keyAt = header.indexOf(RowSource.KEY);
-        private final double[] cells;
+        private final boolean observed;
         private final Totals totals;
         private long rows;
         private long statedRows = -1;
@@ -88,36 +100,54 @@ final class CsvReader extends FormatReader {
             this.unnamed = IntStream.range(1, header.size())
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
-            this.cells = new double[fields.size()];
-            this.totals = new Totals(fields, keyAt >= 0);
+            this.observed = Field.allObserve(fields);
+            this.totals = new Totals(fields, keyAt >= 0, "line");
+        }
+
+        /** What can be done for a line without knowing those above it. */
+        private Line prepare(List<String> texts) {
+            return new Line(texts, observed || texts.size() != header.size() ? null : decoded(texts));
+        }
+
+        private double[] decoded(List<String> texts) {
+            double[] cells = new double[positions.length];
+            try {
+                for (int i = 0; i < cells.length; i++) {
+                    cells[i] = fields.get(i)
+                            .decoder()
+                            .decode(texts.get(positions[i]).strip());
+                }
+                return cells;
+            } catch (BadCell _) {
+                return null;
+            }
         }
 
         void run() throws IOException {
-            List<String> texts = new ArrayList<>();
-            List<String> held = new ArrayList<>();
+            Line held = new Line(List.of(), null);
             long line = layout.linesAbove() + 1L;
             long heldLine = 0;
-            try (BufferedReader text = TextFile.open(file, format());
-                    CsvParser parser = TextFile.parser(text, format())) {
+            try (BufferedReader text = TextFile.open(file, format())) {
                 for (int above = 0; above < layout.linesAbove(); above++) {
                     text.readLine();
                 }
-                TextFile.next(parser, texts);
-                requireNoSwallowedRows(texts, line);
-                line += linesOf(texts);
-                for (long lines; TextFile.next(parser, texts); line += lines) {
-                    lines = linesOf(texts);
-                    if (lines > 1) {
-                        requireNoSwallowedRows(texts, line);
-                    }
-                    if (isRow(texts, heldLine == 0) && !repeatsHeader(texts, held)) {
-                        if (heldLine > 0) {
-                            send(held, heldLine, false);
+                try (CsvLines<Line> lines = new CsvLines<>(text, format(), CsvLines.PIECE_CHARACTERS, this::prepare)) {
+                    Line names = lines.next().orElse(held);
+                    requireNoSwallowedRows(names.texts, line);
+                    line += names.lines;
+                    for (Optional<Line> found = lines.next(); found.isPresent(); found = lines.next()) {
+                        Line next = found.get();
+                        if (next.lines > 1) {
+                            requireNoSwallowedRows(next.texts, line);
                         }
-                        List<String> spare = held;
-                        held = texts;
-                        texts = spare;
-                        heldLine = line;
+                        if (isRow(next.texts, heldLine == 0) && !repeatsHeader(next.texts, held.texts)) {
+                            if (heldLine > 0) {
+                                send(held, heldLine, false);
+                            }
+                            held = next;
+                            heldLine = line;
+                        }
+                        line += next.lines;
                     }
                 }
             } catch (IOException e) {
@@ -166,14 +196,16 @@ final class CsvReader extends FormatReader {
                                     && names.stream().noneMatch(KindTally::isValue)));
         }
 
-        private void send(List<String> texts, long line, boolean last) throws IOException {
+        private void send(Line row, long line, boolean last) throws IOException {
+            List<String> texts = row.texts;
             requireWidth(texts, line);
             Optional<String> label = Totals.labelOf(texts, last);
             if (label.isPresent() && totals.passesOver(label.get(), texts, numbersOf(texts), line, last)) {
                 return;
             }
             watchForNotes(texts, line);
-            for (int i = 0; i < cells.length; i++) {
+            double[] cells = row.cells == null ? new double[positions.length] : row.cells;
+            for (int i = 0; row.cells == null && i < cells.length; i++) {
                 cells[i] = decode(fields.get(i), texts.get(positions[i]), "line", line);
             }
             totals.add(cells, line);
@@ -182,6 +214,7 @@ final class CsvReader extends FormatReader {
         }
 
         private double[] numbersOf(List<String> texts) {
+            double[] cells = new double[positions.length];
             for (int i = 0; i < cells.length; i++) {
                 try {
                     Field field = fields.get(i);
@@ -241,7 +274,7 @@ final class CsvReader extends FormatReader {
 
     /** Two stray quotes make one cell of all that lies between them. Its lines then have the separators of whole rows. */
     private void requireNoSwallowedRows(List<String> texts, long line) throws ImportException {
-        char separator = format().separator() == null ? ',' : format().separator();
+        char separator = format().between();
         for (int column = 0; column < texts.size() && !Boolean.TRUE.equals(format().multiline()); column++) {
             List<String> lines = texts.get(column).lines().toList();
             int likeRows = 0;

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Dates;
@@ -59,7 +60,7 @@ final class Decoders {
 
     /** A column has few different days, and parsing one costs as much as several numbers. */
     private static FormatReader.Decoder remembering(FormatReader.Decoder decoder) {
-        Map<String, Double> seen = new HashMap<>();
+        Map<String, Double> seen = new ConcurrentHashMap<>();
         return text -> {
             Double value = seen.get(text);
             if (value == null) {
@@ -76,10 +77,13 @@ final class Decoders {
         boolean commas = format.decimal() != null && format.decimal() == ',';
         boolean doubtful = format.decimal() == null && format.hasOtherSeparator();
         return cell -> {
+            if (isMissing(cell, Column.Kind.NUMBER)) {
+                return Double.NaN;
+            }
             int point = commas || doubtful ? cell.indexOf('.') : -1;
             boolean plain = point < 0 || (doubtful && point != cell.length() - 4);
             double value = plain ? number(commas ? cell.replace(',', '.') : cell) : Double.NaN;
-            if (!Double.isNaN(value) || isMissing(cell, Column.Kind.NUMBER)) {
+            if (!Double.isNaN(value)) {
                 return value;
             }
             String text = Spelling.of(cell);

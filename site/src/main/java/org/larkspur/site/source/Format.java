@@ -98,6 +98,10 @@ public record Format(
         return encoding == null ? "UTF-8" : encoding;
     }
 
+    char between() {
+        return separator == null ? ',' : separator;
+    }
+
     /** Where commas do not separate the cells, 1.234 is as likely to be over a thousand. */
     boolean hasOtherSeparator() {
         return separator != null && separator != ',';

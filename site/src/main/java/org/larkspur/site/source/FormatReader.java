@@ -28,6 +28,11 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
         boolean observes() {
             return kind == Column.Kind.TEXT && levels.isEmpty();
         }
+
+        /** Observers are shown their cells in order, on the caller's thread. Other decoders may run on any, and at once. */
+        static boolean allObserve(List<Field> fields) {
+            return fields.stream().allMatch(Field::observes);
+        }
     }
 
     interface Decoder {

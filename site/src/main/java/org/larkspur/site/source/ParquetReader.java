@@ -2,6 +2,7 @@ package org.larkspur.site.source;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -16,12 +17,9 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.duckdb.DuckDBChunkedResult;
-import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBPreparedStatement;
-import org.duckdb.DuckDBReadableVector;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.site.source.ParquetColumns.Cells;
+import org.larkspur.site.source.ParquetColumns.Selected;
 
 /** A Parquet file, streamed through DuckDB, which knows every codec and encoding. */
 final class ParquetReader extends FormatReader {
@@ -34,9 +32,8 @@ final class ParquetReader extends FormatReader {
     private static final Pattern ESCAPED = Pattern.compile("(?=.*\\\\x)[ -&(-~]+");
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\x(\\p{XDigit}{2})");
-    /** Rows are turned from columns in tiles that stay in the processor's cache. */
-    private static final int TILE_ROWS = 128;
 
+    private static final int BYTES_WORTH_A_THREAD = 1 << 18;
     private static final int MOST_EXACT_DIGITS = 38;
 
     /** @param reference by position, since DuckDB renames a column whose name another has in any case */
@@ -45,6 +42,7 @@ final class ParquetReader extends FormatReader {
     /** @param digits 0 unless it is a decimal */
     private record Declared(String name, int digits) {}
 
+    private final Path file;
     private final Format format;
     private final String literal;
     private final String table;
@@ -52,6 +50,7 @@ final class ParquetReader extends FormatReader {
     private final Map<String, Stored> stored = new HashMap<>();
 
     ParquetReader(Path file, Format format, ColumnNames names) throws ImportException {
+        this.file = file;
         this.format = format;
         this.literal = DuckDb.literal(file);
         this.table = "read_parquet(" + literal + ", hive_partitioning = false)";
@@ -97,13 +96,16 @@ final class ParquetReader extends FormatReader {
         return field.kind() == Column.Kind.TEXT || field.kind() != storedKind(field.name());
     }
 
-    private String select(Field field) {
+    private Selected select(Field field) {
         Stored column = stored.get(field.name());
         if (needsDecoding(field)) {
-            return "coalesce(" + text(column, field) + ", '')";
+            return new Selected(field, "coalesce(" + text(column, field) + ", '')", Cells.TEXT);
         }
         String number = field.kind() == Column.Kind.DATE ? days(column) : number(column);
-        return "coalesce(" + number + ", 'NaN'::DOUBLE)";
+        return new Selected(
+                field,
+                "coalesce(" + number + ", 'NaN'::DOUBLE)",
+                column.type.equals("FLOAT") ? Cells.WIDENED_FLOATS : Cells.DOUBLES);
     }
 
     /** Null unless it is whole. pandas stores keys as floats after a join, and those are exact only up to 2^53. */
@@ -168,28 +170,30 @@ final class ParquetReader extends FormatReader {
 
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
-        String query = Stream.concat(
-                        Stream.of(hasKeys() ? key(stored.get(RowSource.KEY)) : "0::BIGINT"),
-                        fields.stream().map(this::select))
-                .collect(Collectors.joining(", ", "SELECT ", " FROM " + table));
-        List<Boolean> decoded = fields.stream().map(this::needsDecoding).toList();
-        long done = 0;
-
-        try (Connection connection = DuckDb.connect();
-                var statement = (DuckDBPreparedStatement) connection.prepareStatement(query);
-                DuckDBChunkedResult result = statement.query()) {
-            while (result.nextChunk()) {
-                send(result.chunk(), done, fields, decoded, sink);
-                done += result.chunk().rowCount();
-            }
-        } catch (SQLException | IllegalStateException e) {
+        boolean keyed = hasKeys();
+        Totals totals = new Totals(fields, keyed, "row");
+        long[] rows = {0};
+        try {
+            ParquetRows.send(
+                    table,
+                    fields.stream().map(this::select).toList(),
+                    keyed ? key(stored.get(RowSource.KEY)) : "0::BIGINT",
+                    Field.allObserve(fields)
+                            ? 0
+                            : (int) Math.min(Background.CORES, Files.size(file) / BYTES_WORTH_A_THREAD),
+                    (key, cells, from) -> {
+                        totals.add(cells, ++rows[0]);
+                        sink.accept(keyed ? key : RowSource.FIRST_ROW_NUMBER + rows[0] - 1, cells, from);
+                    });
+        } catch (SQLException | ParquetColumns.Unreadable e) {
             throw unreadable(e);
         }
         // DuckDB's stream of chunks ends without a word when it meets an error.
-        if (done != countRows()) {
+        if (rows[0] != countRows()) {
             throw new ImportException(unsupported()
                     .orElse("only some of its rows can be read: it is damaged, or its row groups are too large"));
         }
+        totals.requireNone(rows[0]);
     }
 
     private long countRows() throws ImportException {
@@ -199,42 +203,6 @@ final class ParquetReader extends FormatReader {
             return count.next() ? count.getLong(1) : 0;
         } catch (SQLException e) {
             throw unreadable(e);
-        }
-    }
-
-    private void send(
-            DuckDBDataChunkReader chunk, long done, List<Field> fields, List<Boolean> decoded, RowSource.Sink sink)
-            throws IOException {
-        int width = fields.size();
-        boolean keyed = stored.containsKey(RowSource.KEY);
-        double[] tile = new double[TILE_ROWS * width];
-        boolean[] narrow = new boolean[width];
-        for (int column = 0; column < width; column++) {
-            narrow[column] = !decoded.get(column)
-                    && stored.get(fields.get(column).name()).type.equals("FLOAT");
-        }
-        DuckDBReadableVector keys = chunk.vector(0);
-        for (long first = 0; first < chunk.rowCount(); first += TILE_ROWS) {
-            int rows = (int) Math.min(TILE_ROWS, chunk.rowCount() - first);
-            for (int column = 0; column < width; column++) {
-                DuckDBReadableVector values = chunk.vector(column + 1);
-                boolean isText = decoded.get(column);
-                for (int row = 0; row < rows; row++) {
-                    tile[row * width + column] = isText
-                            ? decode(fields.get(column), values.getString(first + row), "row", done + first + row + 1)
-                            : values.getDouble(first + row);
-                }
-                for (int row = 0; narrow[column] && row < rows; row++) {
-                    tile[row * width + column] = Floats.asWritten((float) tile[row * width + column]);
-                }
-            }
-            for (int row = 0; row < rows; row++) {
-                if (keys.isNull(first + row)) {
-                    throw new ImportException("column 'key' has a value that is null, or not a 64-bit integer");
-                }
-                long key = keyed ? keys.getLong(first + row) : RowSource.FIRST_ROW_NUMBER + done + first + row;
-                sink.accept(key, tile, row * width);
-            }
         }
     }
 

@@ -3,19 +3,19 @@ package org.larkspur.site.source;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Schema;
 
 /** Another source's rows in ascending key order: sorted runs are written to a scratch file, and then merged. */
 public final class SortedRows implements RowSource {
+    private static final int READ_BYTES = 1 << 18;
+
     private final RowSource source;
     private final Path scratch;
     private final int memoryBytes;
@@ -54,43 +54,17 @@ public final class SortedRows implements RowSource {
 
     /** @return where each run ends */
     private List<Long> writeRuns(FileChannel file) throws IOException {
-        List<Long> ends = new ArrayList<>();
-        ByteBuffer rows = buffer(memoryBytes / 2);
-        ByteBuffer sorted = buffer(memoryBytes / 2);
-        source.sendTo((key, cells, from) -> {
-            if (!rows.hasRemaining()) {
-                ends.add(writeRun(rows, sorted, file));
-            }
-            rows.putLong(key);
-            for (int i = 0; i < width; i++) {
-                rows.putDouble(cells[from + i]);
-            }
-        });
-        ends.add(writeRun(rows, sorted, file));
-        return ends;
-    }
-
-    private long writeRun(ByteBuffer rows, ByteBuffer sorted, FileChannel file) throws IOException {
-        long[] keys = new long[rows.position() / rowBytes];
-        Arrays.setAll(keys, row -> rows.getLong(row * rowBytes));
-        sorted.clear();
-        IntStream.range(0, keys.length)
-                .boxed()
-                .sorted(Comparator.comparingLong(row -> keys[row]))
-                .forEachOrdered(row -> sorted.put(rows.array(), row * rowBytes, rowBytes));
-        sorted.flip();
-        while (sorted.hasRemaining()) {
-            file.write(sorted);
+        try (SortedRuns runs = new SortedRuns(file, width, rowsIn(memoryBytes / 2))) {
+            source.sendTo(runs);
+            return runs.finish();
         }
-        rows.clear();
-        return file.position();
     }
 
     private void merge(FileChannel file, List<Long> ends, Sink sink) throws IOException {
         PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparingLong(run -> run.key));
         long start = 0;
         for (long end : ends) {
-            Run run = new Run(file, start, end, buffer(memoryBytes / ends.size()));
+            Run run = new Run(file, start, end, rowsIn(Math.min(READ_BYTES, memoryBytes / ends.size())) * rowBytes);
             if (run.advance()) {
                 runs.add(run);
             }
@@ -99,9 +73,7 @@ public final class SortedRows implements RowSource {
         double[] cells = new double[width];
         while (!runs.isEmpty()) {
             Run run = runs.poll();
-            for (int i = 0; i < width; i++) {
-                cells[i] = run.rows.getDouble();
-            }
+            run.take(cells);
             sink.accept(run.key, cells, 0);
             if (run.advance()) {
                 runs.add(run);
@@ -109,23 +81,31 @@ public final class SortedRows implements RowSource {
         }
     }
 
-    /** Room for a whole number of rows, and for one at least. */
-    private ByteBuffer buffer(int bytes) {
-        return ByteBuffer.allocate(Math.max(1, bytes / rowBytes) * rowBytes).order(ByteOrder.nativeOrder());
+    /** One at least. */
+    private int rowsIn(int bytes) {
+        return Math.max(1, bytes / rowBytes);
     }
 
     private static final class Run {
         private final FileChannel file;
         private final long end;
         private final ByteBuffer rows;
+        private final DoubleBuffer cells;
         private long next;
         private long key;
 
-        Run(FileChannel file, long start, long end, ByteBuffer rows) {
+        Run(FileChannel file, long start, long end, int bytes) {
             this.file = file;
             this.next = start;
             this.end = end;
-            this.rows = rows.limit(0);
+            this.rows = ByteBuffer.allocateDirect(bytes).order(ByteOrder.nativeOrder());
+            this.cells = rows.asDoubleBuffer();
+            rows.limit(0);
+        }
+
+        void take(double[] row) {
+            cells.get(rows.position() / Double.BYTES, row);
+            rows.position(rows.position() + row.length * Double.BYTES);
         }
 
         /** Reads the next row's key, and leaves the buffer at its cells. */

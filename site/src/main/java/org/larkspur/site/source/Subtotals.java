@@ -18,7 +18,7 @@ final class Subtotals {
     }
 
     private static final int MOST_CUTS = 4;
-    private static final int FEWEST_TERMS = 10;
+    static final int FEWEST_TERMS = 10;
 
     /** Shorter groups add up by chance, as 1, 2, 3 does. */
     private static final int LONG_GROUP = 5;
@@ -30,27 +30,41 @@ final class Subtotals {
     private static final Comparator<Cut> PROMISE =
             Comparator.<Cut>comparingLong(cut -> cut.closed.terms).thenComparing(cut -> cut.followsSeveral);
 
+    private static final double MOST_CHANCE = 1e-7;
+
     private final Place place;
 
     private final List<Cut> cuts = new ArrayList<>(List.of(new Cut(Groups.NONE, true, 0)));
 
     private Groups longest = Groups.NONE;
     private long cells;
+    private double net;
+    private double gross;
 
     /**
      * What a way of cutting has explained.
      *
      * @param cells from the top of the column to the end of the last group
      * @param count of the groups of several rows, which alone count for the other figures
+     * @param logOfTries the sum of the logarithms of the groups' lengths
+     * @param worstMiss of a group's sum, as a share of it
      */
     private record Groups(
-            long cells, long loneRows, long count, long terms, double lastSum, boolean varied, long line) {
-        static final Groups NONE = new Groups(0, 0, 0, 0, 0, false, 0);
+            long cells,
+            long loneRows,
+            long count,
+            long terms,
+            double lastSum,
+            boolean varied,
+            long line,
+            double logOfTries,
+            double worstMiss) {
+        static final Groups NONE = new Groups(0, 0, 0, 0, 0, false, 0, 0, 0);
 
-        Groups and(long rows, double sum, long lineOfSum, long end) {
+        Groups and(long rows, double sum, double miss, long lineOfSum, long end) {
             long first = line == 0 ? lineOfSum : line;
             return rows < 2
-                    ? new Groups(end, loneRows + rows, count, terms, lastSum, varied, first)
+                    ? new Groups(end, loneRows + rows, count, terms, lastSum, varied, first, logOfTries, worstMiss)
                     : new Groups(
                             end,
                             loneRows,
@@ -58,7 +72,9 @@ final class Subtotals {
                             terms + rows,
                             sum,
                             varied || (count > 0 && sum != lastSum),
-                            first);
+                            first,
+                            logOfTries + Math.log((double) rows),
+                            Math.max(worstMiss, miss));
         }
 
         boolean explain(long all) {
@@ -94,6 +110,8 @@ final class Subtotals {
     /** Takes the column's next cell that is neither zero nor missing. */
     void add(double cell, long line) {
         cells++;
+        net += cell;
+        gross += Math.abs(cell);
         for (int at = 0, open = cuts.size(); at < open; at++) {
             switch (place) {
                 case BELOW -> addBeforeSum(cuts.get(at), cell, line);
@@ -105,9 +123,16 @@ final class Subtotals {
         }
     }
 
-    /** The line of the first subtotal, once the whole column has been added. */
-    OptionalLong firstLine() {
-        return longest.explain(cells) ? OptionalLong.of(longest.line) : OptionalLong.empty();
+    /**
+     * The line of the first subtotal, once the whole column has been added. Where gains and losses cancel, a running sum stays as small as
+     * a cell, so that each row of a group had its chance to match.
+     *
+     * @param repeats how often two of the cells are equal
+     */
+    OptionalLong firstLine(double repeats) {
+        boolean mayBeChance = gross > 2 * Math.abs(net)
+                && Math.exp(longest.logOfTries + longest.count * Math.log(repeats + longest.worstMiss)) > MOST_CHANCE;
+        return longest.explain(cells) && !mayBeChance ? OptionalLong.of(longest.line) : OptionalLong.empty();
     }
 
     private void addBeforeSum(Cut cut, double cell, long line) {
@@ -134,16 +159,20 @@ final class Subtotals {
     }
 
     private void close(Cut cut, double sum, long line, double outerSum) {
-        Groups closed = cut.closed.and(cut.terms, sum, line, cells);
+        Groups closed = cut.closed.and(cut.terms, sum, Math.abs(1 - cut.sum / sum), line, cells);
         if (closed.loneRows <= MOST_LONE_ROWS + closed.terms) {
             cuts.add(new Cut(closed, cut.terms > 1 || (cut.terms == 0 && cut.followsSeveral), outerSum));
             longest = closed.terms >= longest.terms ? closed : longest;
         }
     }
 
-    /** The terms may have been rounded for show, to whole numbers at most. */
     private static boolean isSum(double total, double sum, long terms) {
         double off = Math.abs(total - sum);
-        return off <= Totals.ROUNDED_FOR_SHOW * Math.abs(total) && off * off <= terms;
+        return off * off <= terms && off <= slack(total, terms);
+    }
+
+    /** How far a total may be from the sum of its terms, which may have been rounded for show, to whole numbers at most. */
+    static double slack(double total, long terms) {
+        return Math.min(Totals.ROUNDED_FOR_SHOW * Math.abs(total), Math.sqrt((double) terms));
     }
 }

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.UnsynchronizedBufferedReader;
 
 /** A file of delimited text, which may be compressed with gzip, as lists of cells. */
 final class TextFile {
@@ -73,11 +74,14 @@ final class TextFile {
         }
     }
 
-    static CsvParser parser(Reader text, Format format) throws IOException {
-        boolean backslash = format.escape() != null && format.escape() == '\\';
-        CsvParser parser = CSV.createParser(backslash ? new DoubledQuotes(text) : text);
-        parser.setSchema(
-                CsvSchema.emptySchema().withColumnSeparator(format.separator() == null ? ',' : format.separator()));
+    /** With each quote within quotes doubled, however the file writes it. */
+    static Reader withPlainQuotes(Reader text, Format format) {
+        return format.escape() != null && format.escape() == '\\' ? new DoubledQuotes(text) : text;
+    }
+
+    static CsvParser parser(Reader text, char separator) throws IOException {
+        CsvParser parser = CSV.createParser(text);
+        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
         return parser;
     }
 
@@ -114,7 +118,7 @@ final class TextFile {
         private int pending = -1;
 
         DoubledQuotes(Reader text) {
-            this.text = text;
+            this.text = new UnsynchronizedBufferedReader(text);
         }
 
         @Override

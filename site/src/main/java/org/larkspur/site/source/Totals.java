@@ -1,13 +1,11 @@
 package org.larkspur.site.source;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 
 /** Adds up a file's numbers, to tell a line of totals from a borrower. */
@@ -24,6 +22,7 @@ final class Totals {
     private static final double TOLERANCE = 1e-6;
 
     private static final int FEWEST_TERMS = 10;
+    private static final long INFINITY = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
     private final List<FormatReader.Field> fields;
     private final int[] numeric;
@@ -32,10 +31,15 @@ final class Totals {
     private final double[] runnerUp;
     private final long[] lineOfLargest;
     private final long[] terms;
-    private final Subtotals[][] subtotals;
+    private final SubtotalSearch subtotals;
+    private final String unit;
 
-    /** @param keyed whether the rows have keys, which a subtotal would lack */
-    Totals(List<FormatReader.Field> fields, boolean keyed) {
+    /**
+     * @param keyed whether the rows have keys, which a subtotal would lack
+     * @param unit what a place in the file counts: lines or rows
+     */
+    Totals(List<FormatReader.Field> fields, boolean keyed, String unit) {
+        this.unit = unit;
         this.fields = fields;
         this.numeric = IntStream.range(0, fields.size())
                 .filter(at -> fields.get(at).kind() == Column.Kind.NUMBER)
@@ -45,13 +49,7 @@ final class Totals {
         this.runnerUp = new double[fields.size()];
         this.lineOfLargest = new long[fields.size()];
         this.terms = new long[fields.size()];
-        this.subtotals = new Subtotals[fields.size()][];
-        Arrays.setAll(
-                subtotals,
-                _ -> Stream.of(Subtotals.Place.values())
-                        .filter(_ -> !keyed)
-                        .map(Subtotals::new)
-                        .toArray(Subtotals[]::new));
+        this.subtotals = keyed || numeric.length == 0 ? null : new SubtotalSearch(numeric, fields.size());
     }
 
     /** The row's first cell that is not empty, if it says "Total" or the like, or in the last row "Average". */
@@ -77,18 +75,22 @@ final class Totals {
 
     void add(double[] cells, long line) {
         for (int at : numeric) {
-            double size = Math.abs(cells[at]);
-            if (size > 0) {
-                sums[at] += cells[at];
-                terms[at]++;
-                for (Subtotals groups : subtotals[at]) {
-                    groups.add(cells[at], line);
-                }
-                if (size > runnerUp[at]) {
-                    rank(at, cells[at], line);
-                }
+            int counts = counts(cells[at]);
+            sums[at] += Double.longBitsToDouble(Double.doubleToRawLongBits(cells[at]) & -counts);
+            terms[at] += counts;
+            if (Math.abs(cells[at]) > runnerUp[at]) {
+                rank(at, cells[at], line);
             }
         }
+        if (subtotals != null) {
+            subtotals.add(cells, line);
+        }
+    }
+
+    /** 1 unless the cell is zero or missing. A branch on that would be mispredicted. */
+    static int counts(double cell) {
+        long size = Double.doubleToRawLongBits(cell) & Long.MAX_VALUE;
+        return (int) ((-size & (size - INFINITY - 1)) >>> 63);
     }
 
     private void rank(int at, double value, long line) {
@@ -142,27 +144,28 @@ final class Totals {
     }
 
     private boolean isDrafting() {
-        return fields.stream().allMatch(FormatReader.Field::observes);
+        return FormatReader.Field.allObserve(fields);
     }
 
     /** Wherever it stands, and whatever it is called, a total is as large as the rest of its column together. */
     void requireNone(long rows) throws ImportException {
-        for (int at : numeric) {
+        for (int n = 0; n < numeric.length; n++) {
+            int at = numeric[n];
             double size = Math.abs(largest[at]);
             if (terms[at] > Math.max(FEWEST_TERMS, rows / 2)
                     && size > 3 * runnerUp[at]
                     && Math.abs(sums[at] - 2 * largest[at]) < TOLERANCE * size) {
                 throw new ImportException(
-                        "line %d looks like a line of totals: in column '%s' it has the sum of all the others. Delete it"
-                                .formatted(lineOfLargest[at], fields.get(at).name()));
+                        "%s %d looks like a line of totals: in column '%s' it has the sum of all the others. Delete it"
+                                .formatted(
+                                        unit, lineOfLargest[at], fields.get(at).name()));
             }
-            for (Subtotals groups : subtotals[at]) {
-                OptionalLong line = groups.firstLine();
-                if (line.isPresent()) {
-                    throw new ImportException(
-                            "line %d looks like the first of several subtotals: in column '%s' each has the sum of the lines beside it. Delete them or, if they are borrowers, give every row a 'key'"
-                                    .formatted(line.getAsLong(), fields.get(at).name()));
-                }
+            OptionalLong line = subtotals == null ? OptionalLong.empty() : subtotals.firstLine(n);
+            if (line.isPresent()) {
+                throw new ImportException(
+                        "%s %d looks like the first of several subtotals: in column '%s' each has the sum of the %ss beside it. Delete them or, if they are borrowers, give every row a 'key'"
+                                .formatted(
+                                        unit, line.getAsLong(), fields.get(at).name(), unit));
             }
         }
     }

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubtotalsTest {
     private final Random random = new Random(1);
@@ -72,9 +74,77 @@ class SubtotalsTest {
         assertThat(Export.in(folder).rows()).hasSize(60);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "BELOW, 0, 30 25, 400, 32",
+        "BELOW, 400, 30 25, 0, 432",
+        "ABOVE, 200, 12 9 14, 200, 202",
+        "BELOW, 300, 3 2 4 3 2 4 3 3, 300, 305",
+        "BELOW, 16370, 40 30 50, 30000, 16412"
+    })
+    void soDoThoseInASmallPartOfTheFile(Subtotals.Place place, int above, String sizes, int below, int line) {
+        List<Double> cells = loans(above);
+        for (String size : sizes.split(" ", -1)) {
+            cells.addAll(group(Integer.parseInt(size), place));
+        }
+        cells.addAll(loans(below));
+        assertRefusedAt(line, cells);
+    }
+
+    @Test
+    void soDoThoseOfEveryFifthGroup() {
+        List<Double> cells = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            cells.addAll(loans(80));
+            cells.addAll(group(20, Subtotals.Place.BELOW));
+        }
+        assertRefusedAt(102, cells);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        sum(cents) / 100 AS amount           | true       | row 41 looks like the first of several subtotals
+        sum(cents) / 100 AS amount           | branch = 3 | row 161 looks like the first of several subtotals
+        sum(fee) AS fee, sum(cost) AS cost   | branch = 3 | row 161 looks like the first of several subtotals
+        sum(fee) AS fee                      | branch IS NULL | row 401 looks like a line of totals
+        """)
+    void soDoThoseInParquetAndASingleOneThatLeavesNoDoubt(String columns, String totalled, String message)
+            throws Exception {
+        String query = """
+                SELECT %s FROM (SELECT i, i // 40 AS branch, 50000 + hash(i) %% 900000 AS cents,
+                    100 + hash(i + 1000) %% 900 AS fee, 100 + hash(i + 2000) %% 900 AS cost FROM range(400) t(i))
+                GROUP BY ROLLUP (branch, i) HAVING i IS NOT NULL OR %s ORDER BY branch, i""";
+        Export.parquet(folder.resolve("loans.parquet"), query.formatted(columns, totalled), "");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {80, 3000, 40_000})
+    void roundConvertedRegularAndHeavyTailedAmountsAreRows(int rows) throws IOException {
+        IntFunction<String> amounts = row -> {
+            double size = Math.exp(9 + 1.5 * random.nextGaussian());
+            double round = 500 * Math.ceil(size / 500);
+            return DoubleStream.of(
+                            size,
+                            round,
+                            round * 1.0837,
+                            round / 12,
+                            row,
+                            row * 37 % 1000,
+                            row % 9 == 0 ? 999_999 : row % 5)
+                    .mapToObj(amount -> "" + Math.round(100 * amount) / 100.0)
+                    .collect(Collectors.joining(","));
+        };
+        Export.write(folder.resolve("loans.csv"), Export.lines("a,b,c,d,e,f,g", rows, amounts));
+        assertThat(Export.in(folder).rows()).hasSize(rows);
+    }
+
+    private List<Double> loans(int count) {
+        return new ArrayList<>(random.doubles(count, 500, 9000).boxed().toList());
+    }
+
     private List<Double> group(int loans, Subtotals.Place place) {
-        List<Double> cells =
-                new ArrayList<>(random.doubles(loans, 500, 9000).boxed().toList());
+        List<Double> cells = loans(loans);
         cells.add(place == Subtotals.Place.ABOVE ? 0 : loans, sum(cells));
         return cells;
     }
