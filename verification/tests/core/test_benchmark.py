@@ -19,6 +19,8 @@ from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
 from ...benchmarks.burst.mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from ...benchmarks.burst.pooled import pooled_batch
 from ...benchmarks.burst.scripts import submission
+from ...benchmarks.burst.tape import on_tape
+from ...harness.cluster import running_cluster
 from ...harness.command import ROOT
 from ...harness.data import LoanData
 from ...harness.error import worst_error
@@ -59,6 +61,11 @@ def plain_numpy(job, book) -> dict:
         x = np.where(np.isnan(x), np.nanmean(x, axis=0), x)
         means, reach = x.mean(axis=0), 3 * x.std(axis=0, ddof=1)
         x = np.clip(x, means - reach, means + reach)
+    if preparation := job.design.preparation:
+        named = np.isin(book["lender"][:, 0], job.design.lenders)
+        x = np.log1p(x) if preparation.tail == "log" else np.minimum(x, np.take(preparation.caps, job.design.columns))
+        x = np.where(np.isnan(x), np.nanmean(x[named], axis=0) if preparation.fill == "mean" else 0, x)
+        inside &= named
     x = x[inside]
     x = references.standardize(x) if job.design.standardized else x
     x = references.with_ones(x) if job.design.intercept else x
@@ -81,6 +88,26 @@ def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed, name, co
     answers = pooled_batch(book, jobs, reuse=False).answers
     errors = [worst_error(answer, plain_numpy(job, book)) for job, answer in zip(jobs, answers, strict=True)]
     assert max(errors) < 1e-11
+
+
+def test_the_scripts_for_the_tape_and_their_pooled_batch_agree_with_one_job_at_a_time(tmp_path):
+    book = LoanData.generate(tmp_path / "data", 12_000, 1, book="tape")
+    arrivals = [each for each in mix("burst", 1, count=24, iterations=5) if not each.job.design.cohort.conditions]
+    # Conjugate gradient would take a round trip for each of its iterations, unless the ridge is strong.
+    arrivals = [replace(each, job=replace(each.job, reg=100)) if each.job.kind == "cg" else each for each in arrivals]
+    arrivals = on_tape(arrivals, book, 1)
+    jobs = [arrival.job for arrival in arrivals]
+    assert len({job.kind for job in jobs}) == len({job.design.preparation for job in jobs}) == 3
+
+    answers = pooled_batch(book, jobs, reuse=False).answers
+    assert max(worst_error(answer, plain_numpy(job, book)) for job, answer in zip(jobs, answers, strict=True)) < 1e-11
+
+    for site in book.sites.iterdir():
+        if site.name not in {f"lender-{number:02}" for number in jobs[0].design.lenders}:
+            shutil.rmtree(site)
+    with running_cluster(tmp_path / "run", book.sites) as cluster:
+        seen = figures.of_jobs(arrivals, run_burst(cluster, arrivals, kill=None, timeout=600).outcomes, answers)
+    assert not figures.troubled_jobs(seen)
 
 
 def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_one(consortium, book, seed):

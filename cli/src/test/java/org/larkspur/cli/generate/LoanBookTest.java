@@ -13,7 +13,9 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,33 @@ class LoanBookTest {
         }
         assertThat(Math.min(channel, collateral)).isGreaterThanOrEqualTo(50);
         assertThat(both).isBetween(1, 49);
+    }
+
+    @Test
+    void aTapeHasShortDecimalsGapsHeavyTailsRareFlagsAndFewDefaultsEvenAtTheSmallestLender() {
+        LoanBook book = new LoanBook(Book.TAPE, 500_000, 1, 0);
+        List<double[]> loans = LongStream.range(495_000, 500_000)
+                .mapToObj(row -> loan(book, row))
+                .toList();
+        double[] known = loans.stream()
+                .flatMapToDouble(Arrays::stream)
+                .filter(Double::isFinite)
+                .toArray();
+        DoubleSummaryStatistics balances =
+                loans.stream().mapToDouble(loan -> loan[0]).summaryStatistics();
+        double defaults = 0;
+        double[] label = new double[1];
+        for (long row = 495_000; row < 500_000; row++) {
+            book.datasets().get(1).fill(book.borrower(row), label);
+            defaults += label[0];
+        }
+
+        assertThat(Arrays.stream(known).filter(cell -> Math.rint(cell * 1e4) / 1e4 != cell))
+                .isEmpty();
+        assertThat(known.length / (5_000.0 * 400)).isBetween(0.75, 0.9);
+        assertThat(balances.getMax()).isGreaterThan(15 * balances.getAverage());
+        assertThat(loans.stream().filter(loan -> loan[350] == 1).count()).isBetween(1L, 49L);
+        assertThat(defaults / 5_000).isBetween(0.02, 0.065);
     }
 
     private DoubleBuffer pooled(String dataset) throws IOException {
