@@ -8,18 +8,12 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.KeyDigest;
-import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.memory.Shard;
 import org.larkspur.site.store.BlockBuffer;
 import org.larkspur.site.store.DiskWatch;
 import org.larkspur.spark.wire.TableMetadata;
@@ -38,15 +32,14 @@ class BlockFileTest {
         new Random(1).nextBytes(cells);
         CRC32C crc = new CRC32C();
         crc.update(cells);
-        Holding holding =
-                new Holding(new SiteId("bank"), new DatasetName("loans"), List.of("x"), ROWS, 0, KeyDigest.EMPTY);
         path = folder.resolve("loans.blocks");
         file = new BlockFile(
-                new TableMetadata("loans", false, holding, List.of(), new int[] {(int) crc.getValue()}),
+                new TableMetadata.SegmentMetadata("loans", ROWS, new int[] {(int) crc.getValue()}),
+                1,
                 path,
                 _ -> cells,
                 new DiskWatch());
-        file.prefetch(Shard.WHOLE, () -> false);
+        file.prefetch(0, 1, () -> false);
     }
 
     @AfterEach
@@ -57,11 +50,11 @@ class BlockFileTest {
 
     @Test
     void aBlockThatIsBeingScannedDoesNotCorruptionWithTheDisk() throws IOException {
-        MemorySegment scanned = file.read(0, buffer);
+        MemorySegment scanned = file.read(0, buffer, false);
         corruption();
 
         assertThat(scanned.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
-        assertThat(file.read(0, buffer).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+        assertThat(file.read(0, buffer, false).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
         assertThat(Files.readAllBytes(path)).as("the mended file").isEqualTo(cells);
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -16,32 +17,23 @@ import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.view.ColumnStatistics;
 
 /**
- * What follows the cells and the keys in a table's file. After it come its own length and checksum.
+ * What follows the blocks in a segment's file. After it come its own length and checksum.
  *
  * @param secretMark which secret the key digest was made under
- * @param checksums the CRC32C of each block's cells
- * @param keyChecksums the CRC32C of each block's keys
  */
 record Footer(
-        TableId id,
+        SegmentId id,
         Schema schema,
         long rows,
-        double meanKey,
-        long meanKeyRest,
+        boolean hasKeys,
         KeyDigest keys,
         long secretMark,
         List<ColumnStatistics> statistics,
-        int[] checksums,
-        int[] keyChecksums) {
-    private static final int FORMAT = 2;
+        BlockIndex blocks) {
+    private static final int FORMAT = 3;
 
-    boolean hasKeys() {
-        return !Double.isNaN(meanKey);
-    }
-
-    long keysStart() {
-        return rows * rowBytes();
-    }
+    /** A table may have hundreds of segments, and thousands of levels. */
+    private static final Interner<Schema> SCHEMAS = Interner.newWeakInterner();
 
     int rowsIn(int block) {
         return (int) Math.min(Table.BLOCK_ROWS, rows - (long) block * Table.BLOCK_ROWS);
@@ -49,10 +41,7 @@ record Footer(
 
     /** Whether that block's cells and keys are in the file as they were written. */
     boolean matches(FileChannel file, int block) throws IOException {
-        long first = (long) block * Table.BLOCK_ROWS;
-        long count = rowsIn(block);
-        return MappedFiles.matches(file, first * rowBytes(), count * rowBytes(), checksums[block])
-                && MappedFiles.matches(file, keysStart() + first * Long.BYTES, count * Long.BYTES, keyChecksums[block]);
+        return MappedFiles.matches(file, blocks.start(block), blocks.length(block), blocks.checksum(block));
     }
 
     ByteBuffer encode() throws IOException {
@@ -61,8 +50,7 @@ record Footer(
         out.writeInt(FORMAT);
         out.writeUTF(id.hex());
         out.writeLong(rows);
-        out.writeDouble(meanKey);
-        out.writeLong(meanKeyRest);
+        out.writeBoolean(hasKeys);
         out.writeLong(keys.high());
         out.writeLong(keys.low());
         out.writeLong(secretMark);
@@ -77,10 +65,7 @@ record Footer(
             out.writeLong(column.nonZero());
             out.writeLong(column.nonFinite());
         }
-        for (int block = 0; block < checksums.length; block++) {
-            out.writeInt(checksums[block]);
-            out.writeInt(keyChecksums[block]);
-        }
+        blocks.write(out);
         byte[] body = bytes.toByteArray();
         out.writeInt(body.length);
         out.writeInt(Checksum.of(body));
@@ -103,19 +88,23 @@ record Footer(
             return Optional.empty();
         }
         return Optional.of(decode(tail.get().fields()))
-                .filter(footer -> footer.keysStart() + footer.rows * Long.BYTES
-                        == tail.get().start());
+                .filter(footer -> footer.blocks.bytes() == tail.get().start());
     }
 
+    /** What a row takes in the file, on average. */
+    long storedRowBytes() {
+        return Math.ceilDiv(blocks.bytes(), rows);
+    }
+
+    /** Once it is decoded. */
     long rowBytes() {
         return (long) schema.size() * Double.BYTES;
     }
 
     private static Footer decode(DataInputStream in) throws IOException {
-        TableId id = new TableId(in.readUTF());
+        SegmentId id = new SegmentId(in.readUTF());
         long rows = in.readLong();
-        double meanKey = in.readDouble();
-        long meanKeyRest = in.readLong();
+        boolean hasKeys = in.readBoolean();
         KeyDigest keys = new KeyDigest(in.readLong(), in.readLong());
         long secretMark = in.readLong();
         List<Column> columns = new ArrayList<>();
@@ -125,22 +114,7 @@ record Footer(
             statistics.add(new ColumnStatistics(
                     in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readLong(), in.readLong()));
         }
-        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(rows, Table.BLOCK_ROWS))];
-        int[] keyChecksums = new int[checksums.length];
-        for (int block = 0; block < checksums.length; block++) {
-            checksums[block] = in.readInt();
-            keyChecksums[block] = in.readInt();
-        }
-        return new Footer(
-                id,
-                new Schema(columns),
-                rows,
-                meanKey,
-                meanKeyRest,
-                keys,
-                secretMark,
-                statistics,
-                checksums,
-                keyChecksums);
+        BlockIndex blocks = BlockIndex.read(in, Math.toIntExact(Math.ceilDiv(rows, Table.BLOCK_ROWS)));
+        return new Footer(id, SCHEMAS.intern(new Schema(columns)), rows, hasKeys, keys, secretMark, statistics, blocks);
     }
 }
