@@ -2,6 +2,8 @@ package org.larkspur.gate;
 
 import static org.larkspur.kernels.gram.Panel.LANES;
 
+import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.kernels.gram.StripTally;
@@ -19,12 +21,15 @@ final class CellAudit {
     private final double[] rightPivots;
     private final int[] doubtfulLanes;
     private final StripTally[] strips;
+    private final TableEvidence known;
+    private final BitSet asked = new BitSet();
     private int doubtful;
 
     record Doubts(int[] lanes, StripTally[] strips) {}
 
     /** @param rightPivots padded as a panel is */
-    CellAudit(TallyRules rules, MomentSums sums, int col, double pivot, double[] rightPivots) {
+    CellAudit(TallyRules rules, MomentSums sums, int col, double pivot, double[] rightPivots, TableEvidence evidence) {
+        this.known = evidence.of(col, pivot);
         this.rules = rules;
         this.sums = sums;
         this.col = col;
@@ -34,9 +39,40 @@ final class CellAudit {
         this.strips = new StripTally[doubtfulLanes.length];
     }
 
-    void doubt(int rightCol) {
-        doubtfulLanes[rightCol / LANES] |= 1 << (rightCol % LANES);
-        doubtful++;
+    /** A cell of which there is evidence already needs no rows. */
+    void doubt(int rightCol, Suppression suppression) {
+        asked.set(rightCol);
+        Optional<TableEvidence.Cell> evidence = known.cell(rightCol, rightPivots[rightCol]);
+        if (evidence.isEmpty()) {
+            doubtfulLanes[rightCol / LANES] |= 1 << (rightCol % LANES);
+            doubtful++;
+        } else if (evidence.get()
+                .tally()
+                .filter(all -> !rules.passes(all.tally(), sums.weights().rows()))
+                .isPresent()) {
+            suppression.cellFails(col, rightCol);
+        }
+    }
+
+    /** Once no doubt is left, or every row has been added. */
+    TableEvidence.Cells evidence() {
+        return TableEvidence.pack(
+                col,
+                pivot,
+                rightPivots,
+                asked.stream()
+                        .mapToObj(other -> known.cell(other, rightPivots[other]).orElseGet(() -> learntOf(other)))
+                        .toList());
+    }
+
+    private TableEvidence.Cell learntOf(int other) {
+        return isDoubtful(other)
+                ? new TableEvidence.Cell(other, 0, Optional.of(strips[other / LANES].copyOf(other % LANES)))
+                : new TableEvidence.Cell(other, sums.peak(col, pivot, other, rightPivots[other]), Optional.empty());
+    }
+
+    private boolean isDoubtful(int other) {
+        return (doubtfulLanes[other / LANES] >> (other % LANES) & 1) != 0;
     }
 
     boolean open() {
@@ -48,12 +84,7 @@ final class CellAudit {
      * @param rows scratch, of a panel's length, as is {@code factors}
      */
     void add(Panel left, Panel right, double[] weights, long rowsSeen, int[] rows, double[] factors) {
-        int count = 0;
-        for (int row = 0; row < left.rows(); row++) {
-            rows[count] = row;
-            factors[count] = weights[row] * (left.get(row, col) - pivot);
-            count += factors[count] != 0 ? 1 : 0;
-        }
+        int count = factorsOf(left, col, pivot, weights, rows, factors);
         for (int strip = 0; strip < strips.length; strip++) {
             if (doubtfulLanes[strip] != 0) {
                 if (strips[strip] == null) {
@@ -63,6 +94,17 @@ final class CellAudit {
                 settle(strip, rowsSeen);
             }
         }
+    }
+
+    /** Lists the rows in which a column is off its pivot, with their weighted offsets, and returns how many they are. */
+    static int factorsOf(Panel left, int col, double pivot, double[] weights, int[] rows, double[] factors) {
+        int count = 0;
+        for (int row = 0; row < left.rows(); row++) {
+            rows[count] = row;
+            factors[count] = weights[row] * (left.get(row, col) - pivot);
+            count += factors[count] != 0 ? 1 : 0;
+        }
+        return count;
     }
 
     private StripTally newTally(int strip) {
@@ -112,7 +154,7 @@ final class CellAudit {
     /** Reports the cells that fail, once every row has been added. */
     void close(long rows, Suppression suppression) {
         IntStream.range(0, sums.cells().cols())
-                .filter(other -> (doubtfulLanes[other / LANES] >> (other % LANES) & 1) != 0)
+                .filter(this::isDoubtful)
                 .filter(other -> !rules.passes(strips[other / LANES].tally(other % LANES), rows))
                 .forEach(other -> suppression.cellFails(col, other));
     }

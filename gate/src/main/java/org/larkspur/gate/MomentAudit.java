@@ -16,7 +16,11 @@ import org.larkspur.kernels.gram.TermSummary;
  * bounds on every term, so most cells are settled by a hundred rows, and the audit is over when all are. Only a cell that
  * fails, or nearly does, is followed to the last row. Any thread may add rows, in any order.
  */
-public final class MomentAudit {
+public final class MomentAudit implements RowAudit {
+    /** An audit that took no more rows is about as quick to repeat as to update. */
+    private static final int FEW_ROWS = 8192;
+
+    private final TableEvidence known;
     private final TallyRules rules;
     private final MomentSums sums;
     private final MomentTable table;
@@ -45,7 +49,9 @@ public final class MomentAudit {
         }
     }
 
-    public MomentAudit(Rules rules, MomentSums sums) {
+    /** @param known of all the rows that are in the sums, gathered under the same rules */
+    public MomentAudit(Rules rules, MomentSums sums, TableEvidence known) {
+        this.known = known;
         this.rules = new TallyRules(rules);
         this.sums = sums;
         this.table = Pivots.refit(sums);
@@ -76,8 +82,8 @@ public final class MomentAudit {
         long weighted = sums.left().rows();
         boolean levelPasses =
                 rules.passes(TermSummary.ofOnes(weighted), sums.weights().rows());
-        CellAudit raw = new CellAudit(rules, sums, i, 0, noPivots);
-        CellAudit pivoted = new CellAudit(rules, sums, i, leftPivot, rightPivots);
+        CellAudit raw = new CellAudit(rules, sums, i, 0, noPivots, known);
+        CellAudit pivoted = new CellAudit(rules, sums, i, leftPivot, rightPivots, known);
         for (int j = 0; j < rightColumns.size(); j++) {
             if (!answersFor(i, j) || rightColumns.get(j).failed()) {
                 continue;
@@ -85,10 +91,10 @@ public final class MomentAudit {
             if (!Double.isFinite(sums.about(i, 0, j, 0)) || (sums.level(i, j) && !levelPasses)) {
                 suppression.cellFails(i, j);
             } else if (!sums.level(i, j) && !sums.surelyEmpty(i, j)) {
-                raw.doubt(j);
+                raw.doubt(j, suppression);
             }
             if ((leftPivot != 0 || rightPivots[j] != 0) && sums.peak(i, leftPivot, j, rightPivots[j]) > 0) {
-                pivoted.doubt(j);
+                pivoted.doubt(j, suppression);
             }
         }
         openCells.add(raw);
@@ -104,12 +110,12 @@ public final class MomentAudit {
         return sparse == sums.left().sparse(j) ? i <= j : sparse;
     }
 
-    /** Whether the remaining rows can change nothing. */
+    @Override
     public boolean settled() {
         return settled;
     }
 
-    /** Adds rows as they are, with no pivot or weight applied, and with the column of ones. */
+    @Override
     public synchronized void add(Panel left, Panel right, double[] weights) {
         rowsSeen += left.rows();
         openColumnsLeft.forEach(column -> column.add(left, weights));
@@ -163,6 +169,25 @@ public final class MomentAudit {
         return faulty;
     }
 
+    /** What it was given. */
+    public TableEvidence known() {
+        return known;
+    }
+
+    /** What it was given and has learnt, if that is worth keeping. Ask once the audit is over. */
+    public synchronized TableEvidence evidence() {
+        requireOver();
+        return known.isEmpty() && rowsSeen <= FEW_ROWS
+                ? TableEvidence.NONE
+                : new TableEvidence(allCells.stream().map(CellAudit::evidence).toList());
+    }
+
+    private void requireOver() {
+        if (!settled && rowsSeen != sums.weights().rows()) {
+            throw new IllegalStateException("the audit has doubts, and has not seen every row");
+        }
+    }
+
     public MomentSums sums() {
         return sums;
     }
@@ -177,9 +202,7 @@ public final class MomentAudit {
 
     /** What must be withheld. */
     synchronized Suppression conclude() {
-        if (!settled && rowsSeen != sums.weights().rows()) {
-            throw new IllegalStateException("the audit has doubts, and has not seen every row");
-        }
+        requireOver();
         openColumnsLeft.forEach(ColumnAudit::close);
         openColumnsRight.forEach(ColumnAudit::close);
         openCells.forEach(cells -> cells.close(rowsSeen, suppression));

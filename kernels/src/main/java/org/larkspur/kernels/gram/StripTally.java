@@ -98,6 +98,11 @@ public final class StripTally {
         }
     }
 
+    /** One cell's tally, to go on with by itself. */
+    public TermTally copyOf(int lane) {
+        return new TermTally(tally(lane), state[LARGEST + lane], state[LEADER + lane], (long) state[LEAD + lane]);
+    }
+
     public TermSummary tally(int lane) {
         long contributing = (long) state[CONTRIBUTING + lane];
         return new TermSummary(

@@ -18,6 +18,17 @@ public final class TermTally {
         this.cap = cap;
     }
 
+    TermTally(TermSummary counted, double largest, double leader, long lead) {
+        this.cap = counted.cap();
+        this.contributing = counted.contributing();
+        this.cappedMass = counted.cappedMass();
+        this.mass = counted.mass();
+        this.largest = largest;
+        this.second = counted.second();
+        this.leader = leader;
+        this.lead = lead;
+    }
+
     public void add(double term) {
         if (term == 0) {
             return;

@@ -3,16 +3,19 @@ package org.larkspur.site.moments;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.gate.MomentAudit;
 import org.larkspur.gate.MomentSums;
+import org.larkspur.gate.RowAudit;
+import org.larkspur.gate.TableEvidence;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Tile;
 
 /** The pass that shows the gate a table's rows again. It leaves the scan as soon as the gate has no doubts left. */
 final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
-    private record Auditing(Fragment.Moments moments, MomentSums sums) implements ShardPlan<MomentAudit.Progress> {
+    private record Auditing(Fragment.Moments moments, MomentSums sums, TableEvidence known)
+            implements ShardPlan<MomentAudit.Progress> {
         @Override
         public AuditConsumer consumer(Request request) {
-            return new AuditConsumer(new MomentRows(request, moments), new MomentAudit(request.rules(), sums));
+            return new AuditConsumer(new MomentRows(request, moments), new MomentAudit(request.rules(), sums, known));
         }
     }
 
@@ -25,7 +28,7 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
 
     @Override
     public ShardPlan<MomentAudit.Progress> shardPlan() {
-        return new Auditing(rows.moments(), audit.sums());
+        return new Auditing(rows.moments(), audit.sums(), audit.known());
     }
 
     @Override
@@ -53,15 +56,15 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
         return new ShowingAccumulator(rows.newReader(), rows.moments(), audit);
     }
 
-    private static final class ShowingAccumulator implements Visitor {
+    static final class ShowingAccumulator implements Visitor {
         private final MomentRows.Reader reader;
-        private final MomentAudit audit;
+        private final RowAudit audit;
         private final Panel left;
         private final Panel right;
         private final double[] noPivots;
         private final double[] weights = new double[Panel.ROWS];
 
-        ShowingAccumulator(MomentRows.Reader reader, Fragment.Moments moments, MomentAudit audit) {
+        ShowingAccumulator(MomentRows.Reader reader, Fragment.Moments moments, RowAudit audit) {
             this.reader = reader;
             this.audit = audit;
             this.left = new Panel(moments.resultRows());
@@ -74,8 +77,7 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
             if (audit.settled()) {
                 return;
             }
-            reader.load(tile);
-            for (int row = 0; row < tile.count(); row++) {
+            for (int row = reader.load(tile); row < tile.count(); row++) {
                 weights[left.rows()] = reader.weight(row);
                 left.add(reader.left(row), noPivots, 1);
                 if (right != left) {

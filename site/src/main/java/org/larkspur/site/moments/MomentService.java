@@ -26,6 +26,7 @@ import org.larkspur.gate.AuditedTable;
 import org.larkspur.gate.CurvatureAudit;
 import org.larkspur.gate.KeptProduct;
 import org.larkspur.gate.Rules;
+import org.larkspur.gate.TableEvidence;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
@@ -50,6 +51,9 @@ public final class MomentService {
     /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
     private static final long BYTES_OF_ANY_THREAD = 8L << 20;
 
+    /** It serves only after an append, so it has a small part of the tables' memory, and makes way for them. */
+    private static final long MOST_BYTES_OF_EVIDENCE = 32L << 20;
+
     private static final Executor WAITERS =
             task -> Thread.ofVirtual().name("moments").start(task);
 
@@ -61,13 +65,16 @@ public final class MomentService {
     private final BuildQueue queue;
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
+    private final SharedBuilds<Key, TableEvidence> evidence;
     private final SharedBuilds<Key, AuditSample> auditSamples;
 
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
         this.queue = new BuildQueue(memory.builds);
-        this.tables = new SharedBuilds<>(memory.tables, KeptTable::bytes);
+        this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
+        this.tables =
+                new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);
         this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
     }
 
@@ -201,7 +208,10 @@ public final class MomentService {
                     request.analyst(),
                     builder.bytes(),
                     jobs,
-                    () -> builder.build(unshifted.map(MomentTable.class::cast), beginningOf(request, moments, key)));
+                    () -> builder.build(
+                            unshifted.map(MomentTable.class::cast),
+                            beginningOf(request, moments, key),
+                            found -> keep(key, found)));
         });
     }
 
@@ -215,12 +225,22 @@ public final class MomentService {
         RowExpr.datasetsOf(moments.roots())
                 .forEach(dataset -> versions.retainAll(request.table(dataset).beginnings()));
         return versions.stream()
-                .flatMap(earlier -> tables
-                        .ready(new Key(earlier.version(), key.fragment(), key.rules(), key.owner()))
-                        .flatMap(KeptTable::whole)
-                        .map(table -> new TableBuilder.Beginning(table, earlier.rows()))
-                        .stream())
+                .flatMap(earlier -> beginningAt(earlier, key).stream())
                 .max(Comparator.comparingLong(TableBuilder.Beginning::rows));
+    }
+
+    private Optional<TableBuilder.Beginning> beginningAt(Table.Earlier earlier, Key now) {
+        Key then = new Key(earlier.version(), now.fragment(), now.rules(), now.owner());
+        return tables.ready(then)
+                .flatMap(KeptTable::whole)
+                .map(table -> new TableBuilder.Beginning(
+                        table, evidence.ready(then).orElse(TableEvidence.NONE), earlier.rows()));
+    }
+
+    private void keep(Key key, TableEvidence found) {
+        if (key.owner().isEmpty() && !found.isEmpty()) {
+            evidence.keep(key, found);
+        }
     }
 
     private AuditSample auditSample(Request request, Fragment.Moments moments, AuditedTable whole) {

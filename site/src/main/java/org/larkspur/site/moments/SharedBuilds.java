@@ -29,14 +29,21 @@ final class SharedBuilds<K, V> {
 
     private final Quota budget;
     private final ToIntFunction<V> bytes;
+    private final BooleanSupplier yielding;
     private final Cache<K, V> built;
     private final Map<K, Build<V>> underWay = new ConcurrentHashMap<>();
 
     SharedBuilds(Quota budget, ToIntFunction<V> bytes) {
+        this(budget, budget.limit(), bytes, () -> false);
+    }
+
+    /** @param yielding drops something less useful that has the same budget, and says whether there was any */
+    SharedBuilds(Quota budget, long mostBytes, ToIntFunction<V> bytes, BooleanSupplier yielding) {
+        this.yielding = yielding;
         this.budget = budget;
         this.bytes = bytes;
         this.built = Caffeine.newBuilder()
-                .maximumWeight(budget.limit())
+                .maximumWeight(mostBytes)
                 .<K, V>weigher((_, value) -> bytes.applyAsInt(value))
                 .removalListener((_, value, _) -> budget.giveBack(bytes.applyAsInt(value)))
                 .executor(Runnable::run)
@@ -76,16 +83,20 @@ final class SharedBuilds<K, V> {
     }
 
     /** The least wanted values make room. If other work holds it all, the value only goes to those who wait now. */
-    private synchronized void keep(K key, V value) {
+    synchronized void keep(K key, V value) {
         int size = bytes.applyAsInt(value);
         while (!budget.tryTake(size)) {
-            Set<K> coldest = built.policy().eviction().orElseThrow().coldest(1).keySet();
-            if (coldest.isEmpty()) {
+            if (!yielding.getAsBoolean() && !dropsColdest()) {
                 return;
             }
-            built.invalidateAll(coldest);
         }
         built.put(key, value);
+    }
+
+    boolean dropsColdest() {
+        Set<K> coldest = built.policy().eviction().orElseThrow().coldest(1).keySet();
+        built.invalidateAll(coldest);
+        return !coldest.isEmpty();
     }
 
     private V build(K key, Build<V> build, Function<IntSupplier, V> builder) {

@@ -1,13 +1,16 @@
 package org.larkspur.site.moments;
 
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.AuditedTable;
+import org.larkspur.gate.EvidenceUpdate;
 import org.larkspur.gate.MomentAudit;
 import org.larkspur.gate.MomentSums;
 import org.larkspur.gate.Pivots;
+import org.larkspur.gate.TableEvidence;
 import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
@@ -22,19 +25,23 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
     /** At the worst moment: the sums as the pass left them, and the audit's tallies. */
     private static final int DOUBLES_PER_CELL = 6;
 
+    /** Evidence is copied before it is paid for, and on a larger table it could take tens of megabytes. */
+    private static final int MOST_CELLS_WITH_EVIDENCE = 512 * 512;
+
     /** The memory of a build, apart from its accumulators, which the scan counts. */
     long bytes() {
         return (long) Double.BYTES * DOUBLES_PER_CELL * moments.resultRows() * moments.resultCols();
     }
 
     /** The same table of an earlier version, whose rows are the first so many of this one's. */
-    record Beginning(AuditedTable table, long rows) {}
+    record Beginning(AuditedTable table, TableEvidence evidence, long rows) {}
 
     /**
      * @param unshifted see {@link AuditedTable}
-     * @param beginning only its sums are used. The gate judges the total as if it had never seen those rows
+     * @param beginning its sums and evidence are used, but not its verdict: the gate judges the total
+     * @param keeper is given the evidence on this table
      */
-    KeptTable build(Optional<MomentTable> unshifted, Optional<Beginning> beginning) {
+    KeptTable build(Optional<MomentTable> unshifted, Optional<Beginning> beginning, Consumer<TableEvidence> keeper) {
         Optional<MomentSums> earlier = beginning.map(known -> known.table().sums());
         MomentRows rows =
                 new MomentRows(request, moments, beginning.map(Beginning::rows).orElse(0L));
@@ -51,12 +58,25 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
         for (int repeat = 0; repeat < MOST_REPEATS && misplaced(sums); repeat++) {
             sums = sumAgain(sums);
         }
-        MomentAudit audit = new MomentAudit(request.rules(), sums);
+        MomentAudit audit = new MomentAudit(
+                request.rules(), sums, beginning.isPresent() ? evidenceOn(sums, beginning.get()) : TableEvidence.NONE);
         if (!audit.settled()) {
             submit(new AuditConsumer(new MomentRows(request, moments), audit));
         }
         AuditedTable table = new AuditedTable(audit, unshifted);
+        if ((long) moments.resultRows() * moments.resultCols() <= MOST_CELLS_WITH_EVIDENCE) {
+            keeper.accept(audit.evidence());
+        }
         return new KeptTable(table.release(), Optional.of(table));
+    }
+
+    private TableEvidence evidenceOn(MomentSums all, Beginning beginning) {
+        EvidenceUpdate update =
+                new EvidenceUpdate(beginning.evidence(), beginning.table().sums(), all);
+        if (!update.settled()) {
+            submit(new EvidenceConsumer(new MomentRows(request, moments, beginning.rows()), update));
+        }
+        return update.conclude();
     }
 
     private PassResult firstPass(TableConsumer table) {

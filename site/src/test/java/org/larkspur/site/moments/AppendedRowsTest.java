@@ -3,29 +3,19 @@ package org.larkspur.site.moments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.site.scan.MemoryTable;
-import org.larkspur.site.store.BlockBuffer;
-import org.larkspur.site.store.BlockReader;
-import org.larkspur.site.store.Table;
 
 /** A table that is summed on from an earlier version's must be the one that a site with nothing kept would release. */
 class AppendedRowsTest {
@@ -51,34 +41,7 @@ class AppendedRowsTest {
             row -> row < OLD_ROWS ? row % 2 : random.nextDouble(),
             row -> row == OLD_ROWS ? 1e15 : random.nextGaussian());
 
-    private final Matrix old = new Matrix(OLD_ROWS, 6, Arrays.copyOf(all.values(), OLD_ROWS * 6));
-
-    private record Grown(Table table) implements Table {
-        @Override
-        public Holding holding() {
-            return table.holding();
-        }
-
-        @Override
-        public MemorySegment read(int index, BlockBuffer buffer) {
-            return table.read(index, buffer);
-        }
-
-        @Override
-        public BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
-            return table.open(index, expected, buffer);
-        }
-
-        @Override
-        public ColumnStatistics statistics(int column) {
-            return table.statistics(column);
-        }
-
-        @Override
-        public List<Earlier> beginnings() {
-            return List.of(new Earlier(new DataVersion("v1"), OLD_ROWS));
-        }
-    }
+    private final Matrix old = MomentSite.firstRows(all, OLD_ROWS);
 
     @Test
     void afterTwoPercentMoreRowsUnderFivePercentAreRead() {
@@ -86,10 +49,48 @@ class AppendedRowsTest {
         try (MomentSite site = new MomentSite(folder, old)) {
             site.table(gram);
             long whole = site.scannedBytes();
-            site.serve("v2", new Grown(new MemoryTable(MomentSite.LOANS, all)));
+            site.growTo(all);
 
             assertThat(site.table(gram).cells().get(3, 3)).isEqualTo(ROWS);
             assertThat(site.scannedBytes() - whole).isLessThan(whole / 20);
+        }
+    }
+
+    /** Each column is common, but the two are non-zero together in only twenty rows, and then in twenty-one. */
+    @Test
+    void aCellThatWasFollowedToTheLastRowNeedsOnlyTheNewOnes() {
+        Matrix pairs = MomentSite.columns(
+                ROWS,
+                row -> row % 2 == 0 ? random.nextDouble() : 0,
+                row -> row % 2 == 1 || row % 10_100 == 0 ? random.nextDouble() : 0);
+        try (MomentSite site = new MomentSite(folder, MomentSite.firstRows(pairs, OLD_ROWS))) {
+            site.table(site.gram());
+            long whole = site.scannedBytes();
+            site.growTo(pairs);
+
+            assertThat(site.table(site.gram()).cells().get(0, 1)).isNaN();
+            assertThat(site.scannedBytes() - whole).isLessThan(whole / 10);
+        }
+    }
+
+    /** The new row is unremarkable in each column, but its product outweighs all the others. The rare pair makes the first audit long. */
+    @Test
+    void aNewTermBeyondWhatTheOldRowsCouldHideReopensItsCell() {
+        Matrix grown = MomentSite.columns(
+                20_100,
+                row -> (row % 2 == 0 ? 1 : 1e-7) * (1 + random.nextDouble()),
+                row -> row == 20_050 ? 5 : row % 2 == 1 && row % 100 != 1 ? 1 + random.nextDouble() : 0,
+                row -> row % 100 == 1 || row == 3 ? 1 + random.nextDouble() : 0,
+                row -> row == 20_060 ? 60 : row % 2 == 0 || row % 300 == 1 ? 1 + random.nextDouble() : 0,
+                row -> row == 20_060 ? 60 : row % 2 == 1 ? 1 + random.nextDouble() : 0);
+        try (MomentSite site = new MomentSite(folder, MomentSite.firstRows(grown, 20_000))) {
+            Matrix before = site.table(site.gram()).cells();
+            site.growTo(grown);
+            Matrix after = site.table(site.gram()).cells();
+
+            assertThat(new double[] {before.get(0, 1), before.get(3, 4), after.get(0, 3)})
+                    .doesNotContain(Double.NaN);
+            assertThat(new double[] {after.get(0, 1), after.get(3, 4)}).containsOnly(Double.NaN);
         }
     }
 
@@ -127,7 +128,7 @@ class AppendedRowsTest {
         try (MomentSite site = new MomentSite(folder.resolve("grown"), old);
                 MomentSite fresh = new MomentSite(folder.resolve("fresh"), all)) {
             assertThat(site.answer(moments)).isInstanceOf(MomentTable.class);
-            site.serve("v2", new Grown(new MemoryTable(MomentSite.LOANS, all)));
+            site.growTo(all);
             Answer answer = site.answer(moments);
             if (fresh.answer(moments) instanceof MomentTable expected && answer instanceof MomentTable found) {
                 assertThat(found.leftPivot().values())

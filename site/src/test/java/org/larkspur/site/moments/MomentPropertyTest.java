@@ -46,29 +46,57 @@ class MomentPropertyTest {
             RowExpr x = site.x();
             RowExpr right = seed % 3 == 0 ? x.select(5, 1, 9).map(UnaryOp.ABS) : x;
             var moments = new Fragment.Moments(cohort(x, random), x, right, weight(x, random));
-            MomentTable table = site.table(moments);
-            Terms terms = new Terms(site, moments);
+            assertLawfulAndRight(site, moments);
+        }
+    }
 
-            int released = 0;
-            for (int i = 0; i <= x.cols(); i++) {
-                for (int j = 0; j <= right.cols(); j++) {
-                    double cell = table.cells().get(i, j);
-                    if (!Double.isNaN(cell)) {
-                        released++;
-                        assertThat(judge(terms.of(i, 0, j, 0)))
-                                .as("cell %d, %d", i, j)
-                                .isEmpty();
-                        double[] pivoted = terms.of(i, pivot(table.leftPivot(), i), j, pivot(table.rightPivot(), j));
-                        assertThat(judge(pivoted))
-                                .as("pivoted cell %d, %d", i, j)
-                                .isEmpty();
-                        double mass = Arrays.stream(pivoted).map(Math::abs).sum();
-                        assertThat(cell).isCloseTo(Arrays.stream(pivoted).sum(), within(1e-12 * mass));
-                    }
+    /** The first audit is long enough for its evidence to be kept. Two appends follow, and each has one row that stands out in two columns. */
+    @ParameterizedTest
+    @MethodSource("fewSeeds")
+    void soIsEveryCellThatRestsOnAnEarlierVersionsSumsAndEvidence(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Matrix all = RandomColumns.draw(random, 12_000, 14);
+        for (int row : new int[] {9500, 11_500}) {
+            random.ints(2, 2, all.cols())
+                    .forEach(col -> all.values()[row * all.cols() + col] += Math.pow(10, 3 * random.nextDouble()));
+        }
+        try (var site = new MomentSite(folder, MomentSite.firstRows(all, 9000))) {
+            RowExpr x = site.x();
+            RowExpr right = seed % 3 == 0 ? x.select(5, 1, 9).map(UnaryOp.ABS) : x;
+            var moments = new Fragment.Moments(MomentSite.ALL, x, right, weight(x, random));
+            site.table(moments);
+            for (int rows : new int[] {10_000, 12_000}) {
+                site.growTo(MomentSite.firstRows(all, rows));
+                assertLawfulAndRight(site, moments);
+            }
+        }
+    }
+
+    static IntStream fewSeeds() {
+        return seeds().limit(30);
+    }
+
+    private static void assertLawfulAndRight(MomentSite site, Fragment.Moments moments) {
+        MomentTable table = site.table(moments);
+        Terms terms = new Terms(site, moments);
+
+        int released = 0;
+        for (int i = 0; i <= moments.left().cols(); i++) {
+            for (int j = 0; j <= moments.right().cols(); j++) {
+                double cell = table.cells().get(i, j);
+                if (!Double.isNaN(cell)) {
+                    released++;
+                    assertThat(judge(terms.of(i, 0, j, 0)))
+                            .as("cell %d, %d", i, j)
+                            .isEmpty();
+                    double[] pivoted = terms.of(i, pivot(table.leftPivot(), i), j, pivot(table.rightPivot(), j));
+                    assertThat(judge(pivoted)).as("pivoted cell %d, %d", i, j).isEmpty();
+                    double mass = Arrays.stream(pivoted).map(Math::abs).sum();
+                    assertThat(cell).isCloseTo(Arrays.stream(pivoted).sum(), within(1e-12 * mass));
                 }
             }
-            assertThat(released).isGreaterThan(table.cells().values().length / 8);
         }
+        assertThat(released).isGreaterThan(table.cells().values().length / 8);
     }
 
     @ParameterizedTest

@@ -1,6 +1,9 @@
 package org.larkspur.site.moments;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -21,8 +25,11 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.scan.MemoryTable;
+import org.larkspur.site.store.BlockBuffer;
+import org.larkspur.site.store.BlockReader;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -34,7 +41,7 @@ final class MomentSite implements AutoCloseable {
 
     private final AtomicInteger jobs = new AtomicInteger();
     private final Evaluator evaluator;
-    private final Matrix data;
+    private volatile Matrix data;
     private volatile Snapshot snapshot;
 
     MomentSite(Path folder, Matrix data) {
@@ -56,8 +63,38 @@ final class MomentSite implements AutoCloseable {
         return new Matrix(rows, columns.length, values);
     }
 
-    void serve(String version, Table table) {
-        snapshot = new Snapshot(new DataVersion(version), Map.of(LOANS, table));
+    static Matrix firstRows(Matrix all, int rows) {
+        return new Matrix(rows, all.cols(), Arrays.copyOf(all.values(), rows * all.cols()));
+    }
+
+    /** Serves a new version, which begins with the rows of the last. */
+    void growTo(Matrix all) {
+        Table table =
+                new Grown(new MemoryTable(LOANS, all), List.of(new Table.Earlier(snapshot.version(), data.rows())));
+        snapshot = new Snapshot(new DataVersion("v" + all.rows()), Map.of(LOANS, table));
+        data = all;
+    }
+
+    private record Grown(Table table, List<Table.Earlier> beginnings) implements Table {
+        @Override
+        public Holding holding() {
+            return table.holding();
+        }
+
+        @Override
+        public MemorySegment read(int index, BlockBuffer buffer) {
+            return table.read(index, buffer);
+        }
+
+        @Override
+        public BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
+            return table.open(index, expected, buffer);
+        }
+
+        @Override
+        public ColumnStatistics statistics(int column) {
+            return table.statistics(column);
+        }
     }
 
     RowExpr x() {

@@ -1,0 +1,135 @@
+package org.larkspur.gate;
+
+import static org.larkspur.kernels.gram.Panel.LANES;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.larkspur.gate.TableEvidence.Cell;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.kernels.gram.StripTally;
+import org.larkspur.kernels.gram.TermSummary;
+import org.larkspur.kernels.gram.TermTally;
+
+/**
+ * Makes the evidence on a table's first rows into evidence on all of them, from a look at the rest. A tally takes in the new terms. A
+ * limit stands only if no new term exceeds it. Any thread may add rows, in any order.
+ */
+public final class EvidenceUpdate implements RowAudit {
+    private final MomentSums sums;
+    private final long newRows;
+    private final List<Column> columns = new ArrayList<>();
+    private final int[] scratchRows = new int[Panel.ROWS];
+    private final double[] scratchFactors = new double[Panel.ROWS];
+    private final boolean needsNoRows;
+    private long rowsSeen;
+
+    /**
+     * @param before the sums that the evidence is of
+     * @param sums the same with the new rows
+     */
+    public EvidenceUpdate(TableEvidence evidence, MomentSums before, MomentSums sums) {
+        this.sums = sums;
+        this.newRows = sums.weights().rows() - before.weights().rows();
+        for (TableEvidence.Cells cells : evidence.columns) {
+            columns.add(new Column(cells));
+        }
+        double[] noPivots = new double[Panel.widthFor(sums.cells().cols())];
+        for (int col = 0; col < sums.cells().rows(); col++) {
+            columns.add(new Column(TableEvidence.pack(col, 0, noPivots, noLongerEmpty(col, before))));
+        }
+        this.needsNoRows = columns.stream().allMatch(column -> column.strips.isEmpty());
+    }
+
+    /** All the terms of such a cell are among the new rows. */
+    private List<Cell> noLongerEmpty(int col, MomentSums before) {
+        return IntStream.range(0, sums.cells().cols())
+                .filter(other -> before.surelyEmpty(col, other) && !sums.surelyEmpty(col, other))
+                .mapToObj(other ->
+                        new Cell(other, 0, Optional.of(new TermTally(TallyRules.capFor(sums.peak(col, 0, other, 0))))))
+                .toList();
+    }
+
+    @Override
+    public boolean settled() {
+        return needsNoRows;
+    }
+
+    @Override
+    public synchronized void add(Panel left, Panel right, double[] weights) {
+        rowsSeen += left.rows();
+        columns.forEach(column -> column.add(left, right, weights));
+    }
+
+    public synchronized TableEvidence conclude() {
+        if (!needsNoRows && rowsSeen != newRows) {
+            throw new IllegalStateException("the evidence has not seen every new row");
+        }
+        return new TableEvidence(columns.stream().map(Column::updated).toList());
+    }
+
+    private final class Column {
+        private final TableEvidence.Cells old;
+
+        /** The new terms, of the strips in which some cell needs them. */
+        private final Map<Integer, StripTally> strips = new HashMap<>();
+
+        Column(TableEvidence.Cells old) {
+            this.old = old;
+            double[] caps = new double[old.rightPivots().length];
+            for (int at = 0; at < old.others().length; at++) {
+                caps[old.others()[at]] = old.tallies()[at] == null
+                        ? 0
+                        : old.tallies()[at].tally().cap();
+            }
+            for (int at = 0; at < old.others().length; at++) {
+                if (needsTerms(at)) {
+                    strips.computeIfAbsent(
+                            old.others()[at] / LANES, strip -> new StripTally(lane -> caps[strip * LANES + lane]));
+                }
+            }
+        }
+
+        private boolean needsTerms(int at) {
+            int other = old.others()[at];
+            return old.tallies()[at] != null
+                    || !(sums.peak(old.col(), old.pivot(), other, old.rightPivots()[other]) <= old.limits()[at]);
+        }
+
+        void add(Panel left, Panel right, double[] weights) {
+            if (!strips.isEmpty()) {
+                int count = CellAudit.factorsOf(left, old.col(), old.pivot(), weights, scratchRows, scratchFactors);
+                strips.forEach((strip, tally) ->
+                        tally.add(right, strip * LANES, old.rightPivots(), scratchRows, scratchFactors, count));
+            }
+        }
+
+        TableEvidence.Cells updated() {
+            List<Cell> cells = IntStream.range(0, old.others().length)
+                    .mapToObj(this::updated)
+                    .flatMap(Optional::stream)
+                    .toList();
+            return TableEvidence.pack(old.col(), old.pivot(), old.rightPivots(), cells);
+        }
+
+        private Optional<Cell> updated(int at) {
+            int other = old.others()[at];
+            Cell limited = new Cell(other, old.limits()[at], Optional.empty());
+            if (!needsTerms(at)) {
+                return Optional.of(limited);
+            }
+            TermTally terms = strips.get(other / LANES).copyOf(other % LANES);
+            if (old.tallies()[at] != null) {
+                terms.merge(old.tallies()[at]);
+                return Optional.of(new Cell(other, 0, Optional.of(terms)));
+            }
+            TermSummary added = terms.tally();
+            return Optional.of(limited)
+                    .filter(_ ->
+                            Double.isFinite(added.mass()) && added.twoLargest() - added.second() <= limited.limit());
+        }
+    }
+}
