@@ -66,7 +66,7 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         }
         int title = given.headerLine() == null ? titleRows(rows, names) : 0;
         for (List<String> row : rows.subList(0, title)) {
-            above += (int) CsvReader.linesOf(row);
+            above += (int) CsvLines.linesOf(row);
         }
         return new CsvLayout(
                 format,

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 
 /** The lines of delimited text, in order. All the cores split them into cells, and prepare them, before they are asked for. */
 final class CsvLines<T> implements Batches<T> {
@@ -20,19 +19,24 @@ final class CsvLines<T> implements Batches<T> {
 
     private static final int PIECES_AHEAD = Math.min(3 * Background.CORES, 64);
 
+    /** It may run on any thread. */
+    interface Preparation<T> {
+        /** @param lines that the cells take up in the text */
+        T of(List<String> cells, long lines);
+    }
+
     /** @param failure what stopped the parser after these lines, or null */
     private record Piece<T>(List<T> lines, IOException failure) {}
 
     private final ExecutorService parsers = Executors.newFixedThreadPool(
             Background.CORES, Thread.ofPlatform().name("csv").daemon().factory());
     private final Format format;
-    private final Function<List<String>, T> prepare;
+    private final Preparation<T> prepare;
     private final Batches<Future<Piece<T>>> pieces;
     private Iterator<T> lines = Collections.emptyIterator();
     private IOException failure;
 
-    /** @param prepare takes a line's cells, on any thread */
-    CsvLines(Reader text, Format format, int pieceCharacters, Function<List<String>, T> prepare) {
+    CsvLines(Reader text, Format format, int pieceCharacters, Preparation<T> prepare) {
         this.format = format;
         this.prepare = prepare;
         WholeLines texts = new WholeLines(TextFile.withPlainQuotes(text, format), format.between(), pieceCharacters);
@@ -40,17 +44,35 @@ final class CsvLines<T> implements Batches<T> {
     }
 
     private Piece<T> parse(String text) {
-        List<T> prepared = new ArrayList<>();
+        List<List<String>> parsed = new ArrayList<>();
+        IOException stop = null;
         try (CsvParser parser = TextFile.parser(Reader.of(text), format.between())) {
             for (List<String> cells = new ArrayList<>();
                     TextFile.next(parser, cells);
                     cells = new ArrayList<>(cells.size())) {
-                prepared.add(prepare.apply(cells));
+                parsed.add(cells);
             }
         } catch (IOException e) {
-            return new Piece<>(prepared, e);
+            stop = e;
         }
-        return new Piece<>(prepared, null);
+        boolean unbroken = text.indexOf('"') < 0 || text.lines().count() == parsed.size();
+        return new Piece<>(
+                parsed.stream()
+                        .map(cells -> prepare.of(cells, unbroken ? 1 : linesOf(cells)))
+                        .toList(),
+                stop);
+    }
+
+    /** A quoted field may hold line breaks. */
+    static long linesOf(List<String> texts) {
+        long lines = 1;
+        for (String text : texts) {
+            char end = text.indexOf('\n') < 0 ? '\r' : '\n';
+            for (int at = text.indexOf(end); at >= 0; at = text.indexOf(end, at + 1)) {
+                lines++;
+            }
+        }
+        return lines;
     }
 
     @Override

@@ -71,9 +71,9 @@ final class CsvReader extends FormatReader {
         /** Null if they are left to be decoded in the line's turn, when it is known to be a row and has its number. */
         final double[] cells;
 
-        Line(List<String> texts, double[] cells) {
+        Line(List<String> texts, long lines, double[] cells) {
             this.texts = texts;
-            this.lines = linesOf(texts);
+            this.lines = lines;
             this.cells = cells;
         }
     }
@@ -85,7 +85,6 @@ final class CsvReader extends FormatReader {
         private final int[] positions;
         private final int[] unnamed;
         private final int keyAt = header.indexOf(RowSource.KEY);
-        private final boolean observed;
         private final Totals totals;
         private long rows;
         private long statedRows = -1;
@@ -100,38 +99,28 @@ final class CsvReader extends FormatReader {
             this.unnamed = IntStream.range(1, header.size())
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
-            this.observed = Field.allObserve(fields);
             this.totals = new Totals(fields, keyAt >= 0, "line");
         }
 
-        /** What can be done for a line without knowing those above it. */
-        private Line prepare(List<String> texts) {
-            return new Line(texts, observed || texts.size() != header.size() ? null : decoded(texts));
-        }
-
-        private double[] decoded(List<String> texts) {
-            double[] cells = new double[positions.length];
-            try {
-                for (int i = 0; i < cells.length; i++) {
-                    cells[i] = fields.get(i)
-                            .decoder()
-                            .decode(texts.get(positions[i]).strip());
-                }
-                return cells;
-            } catch (BadCell _) {
-                return null;
-            }
+        /** What can be done for a line without those above it. It reads no field of this, whose counts change with every row. */
+        private CsvLines.Preparation<Line> preparation() {
+            Decoder[] decoders = fields.stream().map(Field::decoder).toArray(Decoder[]::new);
+            int[] where = positions;
+            int width = header.size();
+            boolean observed = Field.allObserve(fields);
+            return (texts, lines) ->
+                    new Line(texts, lines, observed || texts.size() != width ? null : decoded(decoders, where, texts));
         }
 
         void run() throws IOException {
-            Line held = new Line(List.of(), null);
+            Line held = new Line(List.of(), 1, null);
             long line = layout.linesAbove() + 1L;
             long heldLine = 0;
             try (BufferedReader text = TextFile.open(file, format())) {
                 for (int above = 0; above < layout.linesAbove(); above++) {
                     text.readLine();
                 }
-                try (CsvLines<Line> lines = new CsvLines<>(text, format(), CsvLines.PIECE_CHARACTERS, this::prepare)) {
+                try (CsvLines<Line> lines = new CsvLines<>(text, format(), CsvLines.PIECE_CHARACTERS, preparation())) {
                     Line names = lines.next().orElse(held);
                     requireNoSwallowedRows(names.texts, line);
                     line += names.lines;
@@ -260,16 +249,17 @@ final class CsvReader extends FormatReader {
         }
     }
 
-    /** A quoted field may hold line breaks. */
-    static long linesOf(List<String> texts) {
-        long lines = 1;
-        for (String text : texts) {
-            char end = text.indexOf('\n') < 0 ? '\r' : '\n';
-            for (int at = text.indexOf(end); at >= 0; at = text.indexOf(end, at + 1)) {
-                lines++;
+    /** Null if a cell cannot be read. */
+    private static double[] decoded(Decoder[] decoders, int[] positions, List<String> texts) {
+        double[] cells = new double[positions.length];
+        try {
+            for (int i = 0; i < cells.length; i++) {
+                cells[i] = decoders[i].decode(texts.get(positions[i]).strip());
             }
+            return cells;
+        } catch (BadCell _) {
+            return null;
         }
-        return lines;
     }
 
     /** Two stray quotes make one cell of all that lies between them. Its lines then have the separators of whole rows. */

@@ -204,7 +204,10 @@ final class Decoders {
 
     /** NaN if it is none. Most text is turned away before it costs an exception. */
     private static double number(String text) {
-        if (looksNumeric(text)) {
+        double value = Floats.shortDecimal(text);
+        if (!Double.isNaN(value)) {
+            return value;
+        } else if (looksNumeric(text)) {
             try {
                 return NumberInput.parseDouble(text, true);
             } catch (NumberFormatException _) {

@@ -2,18 +2,46 @@ package org.larkspur.site.source;
 
 import java.util.stream.DoubleStream;
 
-/** A 32-bit 0.8 is 0.800000012 when it is widened. Its owner wrote 0.8, and so does a CSV export of it. */
+/** From a decimal, or a float that stands for one, to the nearest double. */
 final class Floats {
     /** Those that a double holds exactly. */
     private static final double[] POWERS_OF_TEN =
             DoubleStream.iterate(1, power -> power * 10).limit(23).toArray();
+
+    private static final int EXACT_DIGITS = 15;
 
     /** In 4096ths. */
     private static final int LOG10_OF_2 = 1233;
 
     private Floats() {}
 
-    /** The decimal of fewest digits that gives this float. Printing and parsing it takes several times as long. */
+    /** Such as -1012.50, as most cells are, or else NaN. Its digits and their power of ten are exact, so their quotient is rounded rightly. */
+    static double shortDecimal(String text) {
+        int length = text.length();
+        int first = text.startsWith("-") ? 1 : 0;
+        if (length == first || length > EXACT_DIGITS) {
+            return Double.NaN;
+        }
+        long digits = 0;
+        int places = 0;
+        for (int at = first; at < length; at++) {
+            char next = text.charAt(at);
+            if (next >= '0' && next <= '9') {
+                digits = 10 * digits + next - '0';
+            } else if (next == '.' && places == 0 && at < length - 1) {
+                places = length - 1 - at;
+            } else {
+                return Double.NaN;
+            }
+        }
+        double size = digits / POWERS_OF_TEN[places];
+        return first == 0 ? size : -size;
+    }
+
+    /**
+     * The decimal of fewest digits that gives this float. A 32-bit 0.8 is 0.800000012 when it is widened, but its owner wrote 0.8, and so
+     * does a CSV export of it. Printing and parsing it takes several times as long.
+     */
     static double asWritten(float value) {
         int places = 4 - ((Math.getExponent(value) * LOG10_OF_2) >> 12);
         if (value == 0 || !Float.isFinite(value)) {

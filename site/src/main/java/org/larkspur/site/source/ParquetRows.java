@@ -20,7 +20,7 @@ final class ParquetRows implements Closeable {
     private static final int COST_OF_TEXT = 5;
 
     private static final int BATCH_CELLS = 1 << 18;
-    private static final int BATCHES_AHEAD = 32;
+    private static final int BATCHES_AHEAD = 12;
 
     private final List<Share> shares = new ArrayList<>();
 

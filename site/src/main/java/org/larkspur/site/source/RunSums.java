@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import org.larkspur.site.source.Subtotals.Place;
 
 /**
@@ -25,7 +24,10 @@ final class RunSums {
     /** Regular numbers, such as a schedule's, match a few times as often as random ones. */
     private static final int LEAST_EXCESS = 8;
 
+    /** Equal cells are counted among the first so many of each block. */
     private static final int NEIGHBOURS = 512;
+
+    private static final int BLOCK = 8 * NEIGHBOURS;
 
     /**
      * @param chance that a cell which is no subtotal comes this close to the sum of a run
@@ -102,6 +104,8 @@ final class RunSums {
         Arrays.setAll(sizes, term -> Math.abs(cells[from + term]));
         Arrays.sort(sizes);
         double chance = (2 * off + unitOf(sizes, Math.abs(total))) / sizes[(terms - 1) / 2];
+        // Terms that cancel bring their sum near the cell more than once.
+        chance *= Math.max(1, Arrays.stream(sizes).sum() / Math.abs(total));
         chance = chance > MOST_CHANCE ? chance : Math.max(chance, 2 * repeatsNear(at));
         if (chance <= MOST_CHANCE) {
             matches.add(new Match(line, step < 0 ? Place.BELOW : Place.ABOVE, terms, chance, cells[at + step] / total));
@@ -127,19 +131,18 @@ final class RunSums {
      * converted from another currency have no common divisor, but they recur, and so do their sums.
      */
     double repeatsNear(int at) {
-        return repeats.computeIfAbsent(at / NEIGHBOURS, block -> {
-            int end = Math.min(count, (block + 1) * NEIGHBOURS);
-            double[] near = IntStream.range(Math.max(1, end - NEIGHBOURS), end)
-                    .filter(next -> cells[next] != cells[next - 1])
-                    .mapToDouble(next -> cells[next])
-                    .sorted()
-                    .toArray();
+        return repeats.computeIfAbsent(at / BLOCK, block -> {
+            int end = Math.min(count, block * BLOCK + NEIGHBOURS);
+            Map<Double, Integer> seen = HashMap.newHashMap(NEIGHBOURS);
+            int taken = 0;
             long pairs = 0;
-            for (int next = 1, equal = 0; next < near.length; next++) {
-                equal = near[next] == near[next - 1] ? equal + 1 : 0;
-                pairs += equal;
+            for (int next = Math.max(1, end - NEIGHBOURS); next < end; next++) {
+                if (cells[next] != cells[next - 1]) {
+                    pairs += seen.merge(cells[next], 1, Integer::sum) - 1;
+                    taken++;
+                }
             }
-            return near.length < Subtotals.FEWEST_TERMS ? 1 : 2.0 * pairs / near.length / near.length;
+            return taken < Subtotals.FEWEST_TERMS ? 1 : 2.0 * pairs / taken / taken;
         });
     }
 

@@ -3,6 +3,7 @@ package org.larkspur.site.source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -131,6 +132,19 @@ public final class SourceFiles {
     public static RowSource open(Path source, SchemaFile agreed) throws IOException {
         FormatReader reader = FormatReader.open(source, agreed.format(), agreed.expectedNames());
         return new Decoded(reader, agreed, agreed.fit(reader.columns(), reader.partitions()));
+    }
+
+    /** Starts to load what will read this source, if that takes long. */
+    public static void expect(Path source) {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                if (DataFiles.isParquet(partsOf(source).getFirst())) {
+                    DuckDb.connect().close();
+                }
+            } catch (IOException | SQLException | RuntimeException _) {
+                // Opening the source will meet the same, and say so.
+            }
+        });
     }
 
     /** @throws ImportException if a source names another currency for a column than one before it */

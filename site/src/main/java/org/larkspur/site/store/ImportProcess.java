@@ -24,7 +24,6 @@ public final class ImportProcess {
     private static final String WRITTEN = "written ";
     private static final String REFUSED = "refused ";
     private static final String FAILED = "failed ";
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private ImportProcess() {}
 
@@ -36,12 +35,12 @@ public final class ImportProcess {
     static List<Written> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xms64m",
+                "-Xms256m",
                 "-Xmx768m",
                 // With AVX-512 this intrinsic can make SHA-256 a hundred times slower (journal/0029).
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:DisableIntrinsic=_digestBase_implCompressMB",
-                "-XX:+UseSerialGC",
+                "-XX:+UseParallelGC",
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:ErrorFile=" + scratch.resolve("crash.log"),
                 "--enable-native-access=ALL-UNNAMED",
@@ -73,7 +72,7 @@ public final class ImportProcess {
     private static Written awaitReport(BufferedReader reports, Task task) throws IOException {
         for (String line = reports.readLine(); line != null; line = reports.readLine()) {
             if (line.startsWith(WRITTEN)) {
-                return JSON.readValue(line.substring(WRITTEN.length()), Written.class);
+                return new ObjectMapper().readValue(line.substring(WRITTEN.length()), Written.class);
             } else if (line.startsWith(REFUSED)) {
                 throw new ImportException(line.substring(REFUSED.length())).in(task.source());
             } else if (line.startsWith(FAILED)) {
@@ -86,6 +85,8 @@ public final class ImportProcess {
     /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
     public static void main(String[] arguments) {
         Thread.ofPlatform().daemon().start(ImportProcess::dieWithTheSite);
+        SourceFiles.expect(Path.of(arguments[1]));
+        ObjectMapper json = new ObjectMapper();
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
@@ -93,7 +94,7 @@ public final class ImportProcess {
                 RowSource source = SourceFiles.open(
                         Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
-                reports.println(WRITTEN + JSON.writeValueAsString(new Written(table, source.currencies())));
+                reports.println(WRITTEN + json.writeValueAsString(new Written(table, source.currencies())));
             }
         } catch (ImportException e) {
             reports.println(REFUSED + e.getMessage().replaceAll("\\R", " "));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.Reader;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,19 @@ class ParallelReadingTest {
                 .hasMessageContaining("column 'd' is not a number in row 40001");
     }
 
+    @Test
+    void aShortDecimalIsTheDoubleThatJavaWouldParse() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 100_000; trial++) {
+            String text = BigDecimal.valueOf(random.nextLong() >> random.nextInt(24, 64), random.nextInt(13))
+                    .toPlainString();
+            assertThat(Floats.shortDecimal(text)).isEqualTo(Double.parseDouble(text));
+        }
+        assertThat(1 / Floats.shortDecimal("-0.0")).isNegative();
+        assertThat(List.of("", "-", ".", "-.", "1.2.3", "1..", "1-", "9007199254740993"))
+                .allMatch(text -> Double.isNaN(Floats.shortDecimal(text)));
+    }
+
     private Path csv(String inA, String inD) throws IOException {
         return Export.write(
                 folder.resolve("loans.csv"),
@@ -96,7 +110,11 @@ class ParallelReadingTest {
 
     private static List<List<String>> linesOf(String text, Format format, int pieceCharacters) throws IOException {
         List<List<String>> found = new ArrayList<>();
-        try (CsvLines<List<String>> lines = new CsvLines<>(Reader.of(text), format, pieceCharacters, cells -> cells)) {
+        try (CsvLines<List<String>> lines = new CsvLines<>(
+                Reader.of(text),
+                format,
+                pieceCharacters,
+                (cells, count) -> List.of(count + " lines", cells.toString()))) {
             for (Optional<List<String>> line = lines.next(); line.isPresent(); line = lines.next()) {
                 found.add(line.get());
             }
