@@ -139,6 +139,11 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
                 f"'{name}' has missing values, and some lender has too few rows to learn a fill from",
                 f'Give impute=<a number>, or "fillna({expression}, <a number>)", or widen `where`.',
             )
+        case "does not keep the order of its rows":
+            return TooFewRows(
+                f"'{name}' has no bins at sites that approve their scripts: it has a few gaps, or is of negative values",
+                "Bin the stored column in place of its logarithm, root or square. Turn a ratio upside down.",
+            )
         case "is too small":
             remedy = f'Scale it, as in "({expression}) / {float(detail):.0e}".'
             return NumericallyUnstable(f"the values of '{name}' are too small to be squared", remedy)

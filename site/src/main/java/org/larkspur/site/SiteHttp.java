@@ -16,6 +16,8 @@ import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.policy.ExposedColumns;
+import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.SiteStore;
 
@@ -105,7 +107,10 @@ final class SiteHttp implements AutoCloseable {
                         "%s serves version %s, but no leading coordinator has confirmed its new datasets. Until one has, jobs on them may run without this site's rows. Publish the same folder again to find out.\n%s"
                                 .formatted(config.site(), published.version(), published.summary()));
             }
-            return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary());
+            try (Pin current = store.pinCurrent()) {
+                String warnings = ExposedColumns.warnings(current.snapshot(), running.get().gateway().policy());
+                return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary() + warnings);
+            }
         } catch (ImportException | InvalidPathException e) {
             return new Reply(HttpURLConnection.HTTP_BAD_REQUEST, TEXT, e.getMessage());
         } catch (IOException e) {

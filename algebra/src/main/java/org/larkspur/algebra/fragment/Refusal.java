@@ -102,6 +102,14 @@ public enum Refusal implements Answer {
             ErrorCode.POLICY_DENIED,
             "a derived column or label tests a column that has a rare level or a few gaps, or divides by one in which a few rows stand out",
             "Use the stored column, or ask the site's owner to list your formula under 'derived' in the policy."),
+    RARE_VALUE(
+            ErrorCode.POLICY_DENIED,
+            "a logarithm, a root, a square or a divisor is of a column that has only a few different values, and a handful of rows with another value or a gap",
+            "Use the stored column. Or ask the site's owner to pool its rare values, or to list your formula under 'derived' in the policy. Or leave that site out."),
+    RARE_PAIR(
+            ErrorCode.POLICY_DENIED,
+            "a column that is mostly 0 shares only one or two rows with another column, or with the label",
+            "Leave out the sparsest columns or their ratios, or that site. Or ask its owner to list your formula under 'derived' in the policy."),
     UNDECLARED_GROUPING(
             ErrorCode.POLICY_DENIED,
             "the rows are grouped by a derived number that the site's policy does not list",

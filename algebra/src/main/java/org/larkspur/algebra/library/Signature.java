@@ -16,12 +16,15 @@ import org.larkspur.algebra.LarkspurException;
  *
  * @param curves whether it puts rows through functions such as exp, besides adding and multiplying them
  * @param comparisons whether it tests rows, and selects them further than its arguments do
+ * @param guardsPairs whether it sees to it that no output gives the product of two columns that share only a few rows
  */
-public record Signature(List<Parameter> parameters, boolean curves, boolean comparisons) {
+public record Signature(List<Parameter> parameters, boolean curves, boolean comparisons, boolean guardsPairs) {
     /** The argument that names the main dataset. */
     public static final String DATA = "data";
 
     static final String MARK = "#@ ";
+
+    private static final String GUARDS_PAIRS = "guards pairs";
 
     /**
      * Empty unless the script has the line {@code #@ data: dataset}.
@@ -42,12 +45,12 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
         for (String line : lines) {
             if (line.matches("uses( curves| comparisons){1,2}")) {
                 uses.addAll(Parameter.wordsOf(line));
-            } else if (!line.startsWith("include ")) {
+            } else if (!line.startsWith("include ") && !line.equals(GUARDS_PAIRS)) {
                 parameters.add(Parameter.declaredBy(line));
             }
         }
         return Optional.of(
-                new Signature(List.copyOf(parameters), uses.contains("curves"), uses.contains("comparisons")));
+                new Signature(List.copyOf(parameters), uses.contains("curves"), uses.contains("comparisons"), lines.contains(GUARDS_PAIRS)));
     }
 
     /**

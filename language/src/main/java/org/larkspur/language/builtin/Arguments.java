@@ -1,5 +1,6 @@
 package org.larkspur.language.builtin;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.library.Curve;
+import org.larkspur.algebra.library.Formula;
 import org.larkspur.algebra.library.Model;
 import org.larkspur.algebra.library.Namespace;
 import org.larkspur.algebra.library.Parameter;
@@ -32,12 +35,14 @@ public final class Arguments {
     private static final int HEX_DIGITS_OF_A_LEVEL = 10;
 
     private final Optional<Signature> signature;
+    private final boolean ofTheLibrary;
     private final Map<String, Object> given;
     private final Graph graph;
     private final Map<String, Optional<Schema>> schemas = new HashMap<>();
     private Map<String, Supplier<Value>> typed;
 
-    public Arguments(Optional<Signature> signature, Map<String, Object> given, Graph graph) {
+    public Arguments(Optional<Signature> signature, boolean ofTheLibrary, Map<String, Object> given, Graph graph) {
+        this.ofTheLibrary = ofTheLibrary;
         this.signature = signature;
         this.given = Map.copyOf(given);
         this.graph = graph;
@@ -87,9 +92,17 @@ public final class Arguments {
         matched.forEach((parameter, value) -> {
             String name = parameter.name();
             switch (parameter.type()) {
-                case DATASET -> values.put(name + "_guarded", () -> Central.truth(isGuarded(main)));
-                case CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT, FOLDS ->
+                case DATASET -> {
+                    values.put(name + "_guarded", () -> Central.truth(isGuarded(main)));
+                    // Any other script could print it.
+                    if (ofTheLibrary) {
+                        values.put(name + "_secret", () -> Value.of(secretOf(main)));
+                    }
+                }
+                case CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT, FOLDS -> {
                     bindRows(values, name, variablesOf(parameter, names), rows);
+                    bindCurves(values, parameter, names, rows);
+                }
                 case MODEL_OF -> {
                     Map<String, Matrix> parts = Model.parse(value.toString()).parts();
                     values.put(
@@ -117,7 +130,9 @@ public final class Arguments {
 
     private void bindRows(
             Map<String, Supplier<Value>> values, String name, List<Variable> variables, ArgumentRows rows) {
-        values.put(name, () -> rows.of(variables.stream().map(Variable::recipe).toList()));
+        List<RowExpr> recipes = variables.stream().map(Variable::recipe).toList();
+        values.put(name, () -> rows.of(recipes));
+        values.put(name + "_whole", () -> new ArgumentRows(graph, rows.main(), List.of()).of(recipes));
         values.put(
                 name + "_kinds",
                 () -> row(variables, variable -> switch (variable.column().kind()) {
@@ -134,6 +149,29 @@ public final class Arguments {
         if (variables.getFirst().recipe().op() instanceof RowOp.RandomFold fold) {
             values.put(name + "_count", () -> Central.integer(fold.count()));
         }
+    }
+
+    private void bindCurves(
+            Map<String, Supplier<Value>> values, Parameter parameter, Namespace names, ArgumentRows rows) {
+        List<Curve.Kind> kinds = new ArrayList<>();
+        List<RowExpr> bases = new ArrayList<>();
+        for (Formula formula : parameter.formulas(given.get(parameter.name()))) {
+            Curve curve = Curve.of(formula);
+            for (Variable base : names.all(curve.base())) {
+                kinds.add(curve.kind());
+                bases.add(base.recipe());
+            }
+        }
+        values.put(parameter.name() + "_curves", () -> row(kinds, List.of(Curve.Kind.values())::indexOf));
+        values.put(parameter.name() + "_bases", () -> rows.of(bases));
+    }
+
+    /** Each site hashes its keys under a secret, and tells the coordinators the sum. No analyst is told it. */
+    private String secretOf(DatasetName main) {
+        return Sha256.hex(graph.datasets().holdings(main).stream()
+                .map(holding -> holding.keys().high() + " " + holding.keys().low())
+                .toList()
+                .toString());
     }
 
     private boolean isGuarded(DatasetName main) {

@@ -24,6 +24,7 @@ import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
@@ -76,6 +77,7 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
+    private final RaritySearch rarities = new RaritySearch();
     private long claimedAt;
 
     Attempts(
@@ -352,8 +354,8 @@ final class Attempts {
             lease.serveUnder(question.approvals());
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
-            ScreenedWork screening =
-                    ScreenedWork.of(request.work(), screen, lease.script().unpassed(screen));
+            boolean passed = lease.script().hasPassed(screen);
+            ScreenedWork screening = ScreenedWork.of(request.work(), screen, passed ? List.of() : screen.probes());
             verdicts = screening.completed(
                     evaluator.evaluate(
                             attempt,
@@ -362,6 +364,7 @@ final class Attempts {
                             question.threshold(),
                             screening.admitted(),
                             request.planBytes()),
+                    rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);

@@ -16,6 +16,7 @@ import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.SiteStore;
 
 /** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */
@@ -74,6 +75,10 @@ public final class Gateway implements AutoCloseable {
             ticking.cancel();
             dialer.close();
         };
+    }
+
+    public SitePolicy policy() {
+        return policy.current();
     }
 
     /** Whether the log lacks a line that a coordinator has seen. The site then serves nothing. */

@@ -54,7 +54,8 @@ record Permit(
 
     /** Those that this step must carry. */
     List<Probe> probes() {
-        return script.unpassed(screenUnder(approvals));
+        Screen screen = screenUnder(approvals);
+        return script.hasPassed(screen) ? List.of() : screen.probes();
     }
 
     private Screen screenUnder(Approvals now) {
@@ -63,7 +64,7 @@ record Permit(
 
     /** Whether these approvals came during the step, and want the rows looked at before anything leaves. */
     boolean needsProbesUnder(Approvals now) {
-        return !now.equals(approvals) && !screenUnder(now).probes().isEmpty();
+        return !now.equals(approvals) && !(screenUnder(now).probes().isEmpty() && screenUnder(now).rarities().isEmpty());
     }
 
     /** Whether the step's verdicts were reached under a threshold that has since been raised. */

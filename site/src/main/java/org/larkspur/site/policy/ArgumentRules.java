@@ -15,6 +15,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.library.Curve;
 import org.larkspur.algebra.library.Formula;
 import org.larkspur.algebra.library.Model;
 import org.larkspur.algebra.library.Namespace;
@@ -29,8 +30,6 @@ import org.larkspur.algebra.rows.RowExpr;
  * only other sites' datasets is left to them, and opens nothing here.
  */
 final class ArgumentRules {
-    private static final Formula ONE = new Formula.Literal(1);
-
     private final SitePolicy policy;
     private final List<Holding> holdings;
     private final Map<String, Schema> schemas = new HashMap<>();
@@ -40,6 +39,7 @@ final class ArgumentRules {
     private final Set<RowExpr> conditions = new HashSet<>();
     private final Set<RowExpr> cohort = new HashSet<>();
     private final Set<Probe> probes = new LinkedHashSet<>();
+    private final ColumnUses uses = new ColumnUses();
 
     private ArgumentRules(SitePolicy policy, List<Holding> holdings, String data) {
         this.policy = policy;
@@ -61,7 +61,7 @@ final class ArgumentRules {
         } catch (LarkspurException _) {
             return new Screen.Shut(Refusal.UNFIT_ARGUMENT);
         }
-        return new ProcedureShapes(signature, rules.columns, rules.conditions, rules.cohort, List.copyOf(rules.probes));
+        return new ProcedureShapes(signature, rules.columns, rules.conditions, rules.cohort, List.copyOf(rules.probes), rules.uses.rarities(!signature.guardsPairs()));
     }
 
     private void judge(Parameter parameter, Object value) {
@@ -95,6 +95,9 @@ final class ArgumentRules {
         for (Variable variable : names.all(formula)) {
             Denial.unless(variable.isStored() || isDerivable(formula), Refusal.UNDECLARED_COLUMN);
             columns.add(variable.recipe());
+            if (variable.isStored()) {
+                uses.asStored(variable);
+            }
         }
     }
 
@@ -155,32 +158,34 @@ final class ArgumentRules {
         };
     }
 
-    /** None of these has a constant with which to aim. Of a column with few values, several still single out a rare one. */
+    /** None of these has a constant with which to aim. */
     private boolean isDerivable(Formula formula) {
         if (isListed(formula, policy.derived())) {
             return true;
+        } else if (!(formula instanceof Formula.Call call)) {
+            return false;
+        } else if (call.isCallOf("finite")) {
+            return isDerivable(call.operand(0));
+        } else if (call.isCallOf("is.nan") && call.operand(0) instanceof Formula.Name name) {
+            uses.tested(names.one(name), List.of());
+            return true;
+        } else {
+            return Curve.of(call).kind() == Curve.Kind.NONE ? isFlag(call) : isCurve(call);
         }
-        return formula instanceof Formula.Call call
-                && switch (call.function()) {
-                    case "finite" -> isDerivable(call.operand(0));
-                    case "is.nan" -> call.operand(0) instanceof Formula.Name;
-                    case "sqrt" -> isNumber(call.operand(0));
-                    case "log" -> isNumber(call.operand(0)) || isNumberPlusOne(call.operand(0));
-                    case "^" -> isNumber(call.operand(0)) && call.operand(1).equals(new Formula.Literal(2));
-                    case "/" -> isNumber(call.operand(0)) && isDivisor(call.operand(1));
-                    default -> isFlag(call);
-                };
+    }
+
+    private boolean isCurve(Formula.Call call) {
+        Curve curve = Curve.of(call);
+        if (curve.kind() == Curve.Kind.INVERSE) {
+            uses.inRatio(names.one(call.operand(0)), names.one(call.operand(1)));
+            return isNumber(call.operand(0)) && isDivisor(call.operand(1));
+        }
+        uses.inCurve(names.one(curve.base()), curve.kind());
+        return isNumber(curve.base());
     }
 
     private boolean isNumber(Formula formula) {
         return formula instanceof Formula.Name && names.one(formula).column().kind() == Column.Kind.NUMBER;
-    }
-
-    private boolean isNumberPlusOne(Formula formula) {
-        return formula instanceof Formula.Call sum
-                && sum.isCallOf("+")
-                && sum.operands().contains(ONE)
-                && sum.operands().stream().anyMatch(this::isNumber);
     }
 
     /** Over a column that is nearly constant, a ratio differs from its numerator in a few rows. The gate sums no such column. */
@@ -195,9 +200,10 @@ final class ArgumentRules {
 
     private boolean isFlag(Formula test) {
         Segments own = new Segments(policy, names, false);
-        boolean admitted = names.one(test).recipe().op().isLogical() && own.cutBy(test) && own.columns() == 1;
+        boolean admitted = names.one(test).recipe().op().isLogical() && own.cutBy(test) && own.starts().size() == 1;
         if (admitted) {
             own.probe().ifPresent(probes::add);
+            own.starts().forEach(uses::tested);
         }
         return admitted;
     }

@@ -47,9 +47,9 @@ public final class JobScript {
         return screen;
     }
 
-    /** Those of the screen's probes that the rows have yet to pass. */
-    public synchronized List<Probe> unpassed(Screen asked) {
-        return probed && asked.equals(screen) ? List.of() : asked.probes();
+    /** Whether the rows have passed the screen's probes, and have none of its rarities. */
+    public synchronized boolean hasPassed(Screen asked) {
+        return probed && asked.equals(screen);
     }
 
     public synchronized void passed(Screen asked) {

@@ -31,6 +31,7 @@ final class ProcedureShapes implements Screen {
     private final Signature signature;
     private final Set<RowExpr> cohort;
     private final List<Probe> probes;
+    private final List<Rarity> rarities;
 
     /** What the arguments hand to the script, with the steps of each derived column. */
     private final Set<RowExpr> given;
@@ -46,7 +47,8 @@ final class ProcedureShapes implements Screen {
             List<RowExpr> columns,
             Set<RowExpr> conditions,
             Set<RowExpr> cohort,
-            List<Probe> probes) {
+            List<Probe> probes, List<Rarity> rarities) {
+        this.rarities = rarities;
         this.signature = signature;
         this.cohort = cohort;
         this.probes = probes;
@@ -64,6 +66,11 @@ final class ProcedureShapes implements Screen {
     @Override
     public List<Probe> probes() {
         return probes;
+    }
+
+    @Override
+    public List<Rarity> rarities() {
+        return rarities;
     }
 
     @Override
@@ -86,6 +93,9 @@ final class ProcedureShapes implements Screen {
         boolean fits = isOfDeclaredKind(fragment)
                 && filters.stream().allMatch(Reading::admitted)
                 && (premise
+                        || (filters.stream().allMatch(filter -> filter.plain.op() instanceof RowOp.HeldBy)
+                                && fragment.operands().stream().allMatch(operand -> isTest(readings.get(operand).plain))
+                                && signature.comparisons())
                         || filters.stream()
                                 .flatMap(filter -> conjuncts(filter.plain))
                                 .toList()
@@ -93,6 +103,13 @@ final class ProcedureShapes implements Screen {
                 && fragment.operands().stream()
                         .allMatch(operand -> readings.get(operand).admitted || (table && isSharedTable(operand)));
         return fits ? Optional.empty() : MISFIT;
+    }
+
+    /** Tests may be counted in all of a site's rows, from which a fill is learned that no cohort moves. */
+    private static boolean isTest(RowExpr value) {
+        return value.op() instanceof RowOp.Concat || value.op() instanceof RowOp.Select
+                ? value.inputs().stream().allMatch(input -> input.op().isLogical())
+                : value.op().isLogical() || !value.variesByRow();
     }
 
     /** Jobs share one X'X of a whole dataset, and the premises of it, from which each takes the cells of its own columns. */
@@ -146,9 +163,9 @@ final class ProcedureShapes implements Screen {
             case RowOp.Unary(UnaryOp function) ->
                 switch (function) {
                     case NEGATE -> true;
-                    case ABS, SQRT, EXP, LOG, SIGMOID, TANH -> signature.curves();
+                    case ABS, SQRT, EXP, LOG, SIGMOID, TANH, SIN, COS -> signature.curves();
                     case NOT, IS_NAN, IS_INFINITE, SIGN -> signature.comparisons();
-                    case ROUND, FLOOR, CEIL, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH -> false;
+                    case ROUND, FLOOR, CEIL, TAN, ASIN, ACOS, ATAN, SINH, COSH -> false;
                 };
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {

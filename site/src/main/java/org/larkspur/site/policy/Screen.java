@@ -26,6 +26,11 @@ public interface Screen {
         return List.of();
     }
 
+    /** Nor unless the rows have none of these. */
+    default List<Rarity> rarities() {
+        return List.of();
+    }
+
     record Shut(Refusal refusal) implements Screen {
         @Override
         public Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen) {

@@ -64,8 +64,8 @@ final class Segments {
         };
     }
 
-    int columns() {
-        return starts.size();
+    Map<Variable, SortedSet<Double>> starts() {
+        return starts;
     }
 
     private boolean comparesWithCut(Formula.Call call, int side) {
@@ -111,7 +111,7 @@ final class Segments {
         return tested.column().kind() == Column.Kind.TEXT || tested.column().kind() == Column.Kind.BOOLEAN;
     }
 
-    private static RowOp.Source sourceOf(RowExpr recipe) {
+    static RowOp.Source sourceOf(RowExpr recipe) {
         return recipe.op() instanceof RowOp.Source source ? source : sourceOf(recipe.input(0));
     }
 

@@ -1,0 +1,172 @@
+"""Lawful answers of the library must not differ by one borrower, and ordinary work on the same rows must complete."""
+
+import json
+from itertools import combinations, pairwise
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import LogisticRegression, Ridge, errors
+from numpy.testing import assert_allclose, assert_array_equal
+
+from ...harness.cluster import running_cluster
+from .credit import members
+from .test_library import POLICY, assert_matches_statsmodels
+
+ROWS = 9000
+SITES = ("north", "south", "west")
+
+
+def _loans():
+    random = np.random.default_rng(1665)
+    loans = pd.DataFrame({"income": np.round(random.lognormal(10.5, 0.5, ROWS)), "debt": random.gamma(3, 1000, ROWS)})
+    loans["bad"] = (random.logistic(size=ROWS) < loans.debt / 5000 - 1).astype(int)
+    loans["age"] = random.integers(18, 70, ROWS)
+    loans["late"], loans["enquiries"] = random.integers(0, 3, ROWS), random.poisson(1, ROWS)
+    loans["term"] = random.choice(["long", "short"], ROWS)
+    loans["months"] = np.where(loans.term == "long", 40, 10) + 20 * random.random(ROWS)
+    loans["home"] = random.choice(["own", "rent", "boat"], ROWS, p=[0.5, 0.45, 0.05])
+    loans["arrears"] = random.gamma(9, 50, ROWS) * (random.random(ROWS) < 0.08) * (loans.home != "boat")
+    loans["savings"] = np.where(random.random(ROWS) < 0.3, 0, random.gamma(2, 500, ROWS))
+    # The first borrower alone was late three times, has no months, and is in arrears on a boat.
+    loans.loc[0, ["late", "months", "home", "arrears"]] = [3, np.nan, "boat", 500]
+    return loans
+
+
+LOANS = _loans()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("answers")
+    for number, site in enumerate(SITES):
+        (folder / "data" / site).mkdir(parents=True)
+        LOANS[3000 * number :][:3000].to_csv(folder / "data" / site / "loans.csv", index_label="key")
+    (folder / "policy.json").write_text(json.dumps(POLICY))
+    with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return larkspur.connect(cluster.folder)
+
+
+def call(cluster, procedure, **args):
+    return cluster.run(f"library:{procedure}", {"data": "loans"} | args, timeout=120)
+
+
+def test_the_bins_of_similar_models_tell_no_default(cluster):
+    args = {"columns": "debt", "label": "bad"}
+    prepared = call(cluster, "prepare", **args).job["id"]
+    edges = []
+    for alpha in 0, 1e7, 2e7, 3e7, 4e7, 5e7:
+        fit = call(cluster, "ridge", model=f"job:{prepared}", alpha=alpha, **args)
+        slope, intercept = fit.outputs["coefficients"][:, 0]
+        table = call(cluster, "validate", model=f"job:{fit.job['id']}", **args).outputs["bins 0"]
+        upper, rows, events = np.split(table, 2)[0][:-1, 1:4].T
+        ranks = np.searchsorted(np.sort(LOANS.debt), (upper - intercept) / slope)
+        edges += zip(ranks, rows.cumsum(), events.cumsum(), strict=True)
+    assert_array_equal(call(cluster, "validate", model=f"job:{fit.job['id']}", **args).outputs["bins 0"], table)
+
+    labels = LOANS.sort_values("debt").bad.to_numpy()
+    steps = [(low[0], np.subtract(high, low)[1:]) for low, high in pairwise(sorted(edges)) if high[0] - low[0] == 1]
+    assert len(steps) >= 10
+    assert sum(step.tolist() == [1, labels[rank]] for rank, step in steps) < len(steps) / 2
+    assert len(set(edges)) == len({rank for rank, _, _ in edges}), "the same rows must get the same noise"
+    assert max(abs(events - labels[:rank].sum()) for rank, _, events in edges) <= 11
+
+
+def test_only_the_library_is_told_the_secret(cluster):
+    outcome = cluster.run("#@ data: dataset\nstop($data_secret)", {"data": "loans"})
+    assert "data_secret" in outcome.error["message"] or outcome.error["code"] == "POLICY_DENIED"
+
+
+@pytest.mark.parametrize(
+    "formulas",
+    [
+        ["debt", "log(debt)", "log(1 + debt)", "sqrt(debt)", "debt ** 2"],
+        ["age", "log(age)", "sqrt(age)"],
+        ["savings", "log(savings)", "log(1 + savings)"],
+        ["debt / income", "income / debt"],
+        ["savings / income", "income / savings"],
+    ],
+)
+def test_formulas_that_order_the_rows_alike_have_the_same_bins(client, formulas):
+    order = np.argsort(LOANS.eval(formulas[0]).to_numpy())
+    cuts = set()
+    for formula in formulas:
+        table = client.woe("loans", formula, "bad", bins=100).table
+        rows = np.array(members(LOANS.eval(formula).replace([-np.inf, np.inf], np.nan), table))
+        assert len(table) > 8
+        assert_allclose(table.event_rate, [LOANS.bad[own].mean() for own in rows], rtol=1e-12)
+        cuts |= set(rows[:, order].argmax(axis=1))
+    assert np.diff(sorted(cuts)).min() >= 50
+
+
+def test_a_curve_that_moves_a_few_rows_to_another_bin_has_no_bins(client):
+    with pytest.raises(errors.TooFewRows, match="upside down"):
+        client.woe("loans", "income / months", "bad")
+    assert len(client.woe("loans", "months / income", "bad").table) > 5
+
+
+def test_no_bin_is_one_value_but_for_a_few_rows(client):
+    means = client.means("loans", "income", by="late")
+    assert_allclose(means.income, LOANS.income.groupby(LOANS.late > 0).mean(), rtol=1e-9)
+    assert len(client.woe("loans", "late", "bad").table) == 2
+    assert len(Ridge(0, encoding="onehot", client=client).fit("loans", "income", ["late"]).coef_) == 1
+    assert len(client.without("north").means("loans", "income", by="late")) == 3
+
+
+@pytest.mark.parametrize(
+    ("procedure", "args", "rule"),
+    [
+        ("pca_eigen", {"columns": "income, late ^ 2"}, "RARE_VALUE"),
+        ("pca_eigen", {"columns": "income, sqrt(enquiries)"}, "RARE_VALUE"),
+        ("correlation", {"columns": "income, finite(log(1 + late))"}, "RARE_VALUE"),
+        ("logistic_descent", {"columns": "arrears / income", "label": 'home == "boat"'}, "RARE_PAIR"),
+        ("logistic_descent", {"columns": "arrears", "label": 'home != "boat"'}, "RARE_PAIR"),
+        ("prepare", {"columns": "home", "label": "arrears / income"}, "RARE_PAIR"),
+    ],
+)
+def test_a_site_denies_columns_that_single_out_one_of_its_rows(cluster, procedure, args, rule):
+    outcome = call(cluster, procedure, **args)
+    assert (outcome.error["refusal"]["rule"], outcome.error["refusal"]["site"]) == (rule, "north")
+    log = cluster.boundary_log("north")
+    assert not [line for line in log if line["job"] == outcome.job["id"] and line["kind"] == "aggregate"]
+
+
+def test_a_correlation_leaves_out_only_the_rare_pair(client):
+    found = client.correlation("loans", ["arrears / income", 'home != "boat"', "debt"])
+    assert_array_equal(found.isna(), [[0, 1, 0], [1, 0, 0], [0, 0, 0]])
+
+
+@pytest.mark.parametrize("procedure", ["pca_eigen", "correlation", "means"])
+def test_the_codes_of_text_are_not_summed(cluster, procedure):
+    assert "not a number" in call(cluster, procedure, columns="income, home").error["message"]
+
+
+def test_no_argument_moves_the_fill_of_a_few_gaps(client):
+    def fill(lenders, where=None, **options):
+        model = Ridge(0, client=lenders, **options).fit("loans", "income", ["months"], where=where)
+        return model.preprocess(LOANS[:1]).iloc[0, 0]
+
+    fills = [fill(client, where) for where in (None, 'term == "long"', 'term == "short"', "fold(5, 7) != 1")]
+    fills += [fill(client, impute="median"), fill(client.without("west"))]
+    assert all(one == other for one, other in combinations(fills, 2))
+    assert LOANS.months.quantile(0.4) < fills[0] < LOANS.months.quantile(0.6)
+
+
+@pytest.mark.parametrize("encoding", ["auto", "woe"])
+def test_an_ordinary_fit_on_such_columns_completes(client, encoding):
+    columns = ["log(income)", "savings / income", "late", "log(1 + enquiries)", "months", "home", "arrears"]
+    model = LogisticRegression(penalty=None, encoding=encoding, client=client)
+    model.fit("loans", "bad", columns[:-1], where='term == "long"')
+    assert_matches_statsmodels(model, LOANS[LOANS.term == "long"])
+    assert model.fit("loans", "bad", columns).validate("loans", "bad").rows == ROWS
+
+
+def test_publishing_names_the_columns_that_the_owner_should_mend(cluster):
+    said = cluster.command("publish", "north", cluster.folder.parent / "data" / "north").stdout
+    assert sorted(line.split(": ")[-1] for line in said.splitlines() if "Warning" in line) == ["arrears", "late", "months"]
