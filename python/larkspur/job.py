@@ -1,6 +1,7 @@
 """A job, from its acceptance to its result."""
 
 import time
+import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Any
@@ -74,6 +75,11 @@ class Job:
     def cancel(self) -> None:
         """A job that has already ended stays as it is."""
         self._coordinators.call("DELETE", self._path)
+
+    def repeat(self) -> "Job":
+        """A new job with the same script, arguments and versions of the data. This one must have ended."""
+        reply = self._coordinators.call("POST", f"{self._path}/repeat?request_id={uuid.uuid4()}")
+        return Job(self._coordinators, reply["id"])
 
     def result(self, timeout: float | None = None, progress: Progress = None) -> Result:
         """Waits for the job to end. If it failed, raises its error.

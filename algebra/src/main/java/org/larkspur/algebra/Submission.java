@@ -13,8 +13,9 @@ import org.larkspur.algebra.id.SiteId;
  * What an analyst asked for. An argument is a Long, a Double, a Boolean or a String.
  *
  * @param sites those to whose rows the job is confined. If none is named, it has all the sites' rows
+ * @param repeats null unless it is to run on an earlier job's versions
  */
-public record Submission(AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites) {
+public record Submission(AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites, Repeat repeats) {
     public Submission {
         args = Collections.unmodifiableSortedMap(new TreeMap<>(args));
         sites = Collections.unmodifiableSortedSet(sites == null ? new TreeSet<>() : new TreeSet<>(sites));
@@ -22,6 +23,10 @@ public record Submission(AnalystId analyst, String script, SortedMap<String, Obj
 
     public Submission(AnalystId analyst, String script, SortedMap<String, Object> args) {
         this(analyst, script, args, new TreeSet<>());
+    }
+
+    public Submission(AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites) {
+        this(analyst, script, args, sites, null);
     }
 
     public boolean includes(SiteId site) {

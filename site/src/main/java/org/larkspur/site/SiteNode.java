@@ -207,6 +207,7 @@ public record SiteNode(
         ScrubPace scrub = new ScrubPace();
         while (store.intact()) {
             Thread.sleep(UPKEEP_PERIOD);
+            store.keepOldVersions(gateway.policy().keptVersions());
             store.upkeep(scrub.nextBytes(evaluator.gauges().consumers() > 0));
         }
     }

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
+import java.util.UUID;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -110,6 +111,11 @@ public final class ApiClient {
                 new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values),
                 new AxisNames(names.apply("row_names"), names.apply("col_names")),
                 LarkspurException.NO_LINE);
+    }
+
+    /** Returns the new job's id. */
+    public String repeat(String id) throws IOException, InterruptedException {
+        return call("POST", jobPath(id) + "/repeat?request_id=" + UUID.randomUUID(), "").path("id").asText();
     }
 
     public void cancel(String id) throws IOException, InterruptedException {

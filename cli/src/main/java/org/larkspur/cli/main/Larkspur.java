@@ -14,6 +14,7 @@ import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
 import org.larkspur.cli.analyst.JobsCommand;
 import org.larkspur.cli.analyst.LibraryCommand;
+import org.larkspur.cli.analyst.RepeatCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
             DatasetsCommand.class,
             JobsCommand.class,
             FetchCommand.class,
+            RepeatCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
             ClusterCommand.class,

@@ -88,7 +88,7 @@ class AuditCommandTest {
         try (BoundaryLog open = BoundaryLog.open(new SiteId("lender-01"), log, elsewhere)) {
             Release opened = Release.control("hub", "opened", purpose, Optional.empty(), new byte[1]);
             open.append(List.of(
-                            opened.opening(new OpenedScript(subject, script, List.of())),
+                            opened.opening(new OpenedScript(subject, script, List.of(), Optional.empty())),
                             Release.aggregate(
                                     "hub", purpose, Lineage.of("sum").build(), 1, OptionalLong.of(61), new byte[8])))
                     .join();

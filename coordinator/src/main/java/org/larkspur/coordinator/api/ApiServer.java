@@ -55,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
                     authenticator,
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
+            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs)::repeat));
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
             settings.routes.before("/v1/*", origins::admit);

@@ -121,7 +121,7 @@ record JobBody(JobRequest request, String requestId) {
         return tolerance;
     }
 
-    private static String requestId(JsonNode body) {
+    static String requestId(JsonNode body) {
         if (!body.hasNonNull("request_id")) {
             return null;
         }

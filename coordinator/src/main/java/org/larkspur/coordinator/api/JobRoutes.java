@@ -36,7 +36,10 @@ final class JobRoutes {
     void submit(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
         checkCanPlan(body);
-        JobId id = jobs.submit(new LibraryCalls(jobs).completed(body.request()), body.requestId());
+        accepted(http, jobs.submit(new LibraryCalls(jobs).completed(body.request()), body.requestId()));
+    }
+
+    static void accepted(Context http, JobId id) {
         ApiJson.reply(http.status(202).header("Location", "/v1/jobs/" + id), Map.of("id", id.name()));
     }
 
@@ -141,11 +144,11 @@ final class JobRoutes {
                 http, JobView.of(status, jobs.documents().request(status.job().id())));
     }
 
-    private static JobStatus found(Optional<JobStatus> status) {
+    static JobStatus found(Optional<JobStatus> status) {
         return status.orElseThrow(() -> Rejection.notFound("job"));
     }
 
-    private static JobId id(Context http) {
+    static JobId id(Context http) {
         try {
             return new JobId(http.pathParam("id"));
         } catch (IllegalArgumentException _) {

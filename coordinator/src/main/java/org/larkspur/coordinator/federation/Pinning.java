@@ -36,6 +36,9 @@ final class Pinning {
                 Wire.Open.newBuilder().setAnalyst(submission.analyst().name()).setScript(submission.script());
         datasets.stream().sorted().forEach(dataset -> open.addDatasets(dataset.name()));
         open.putAllArgs(ArgumentCodec.encode(submission.args()));
+        if (submission.repeats() != null) {
+            open.setRepeats(submission.repeats().job());
+        }
         this.request = open.build();
     }
 
@@ -47,6 +50,11 @@ final class Pinning {
     SortedMap<SiteId, Announcement> run() throws InterruptedException {
         if (datasets.isEmpty()) {
             return new TreeMap<>();
+        }
+        if (submission.repeats() != null) {
+            Map<SiteId, DataVersion> versions = new TreeMap<>();
+            submission.repeats().versions().forEach((site, name) -> versions.put(new SiteId(site), new DataVersion(name)));
+            return pinAgain(versions);
         }
         hub.awaitAnnouncements(submission.sites());
         Set<SiteId> asked = holders();
@@ -67,22 +75,27 @@ final class Pinning {
         return pinned;
     }
 
-    /** The same sites at the same versions, whoever holds the datasets by now. */
     SortedMap<SiteId, Announcement> resume(Resumption from) throws InterruptedException {
-        for (SiteId site : from.versions().keySet()) {
+        SortedMap<SiteId, Announcement> pinned = pinAgain(from.versions());
+        trips.continueFrom(from.traffic(), stepsSeen);
+        return pinned;
+    }
+
+    /** The same sites at the same versions, whoever holds the datasets by now. */
+    private SortedMap<SiteId, Announcement> pinAgain(Map<SiteId, DataVersion> versions) throws InterruptedException {
+        for (SiteId site : versions.keySet()) {
             if (hub.members().stream().noneMatch(member -> member.site().equals(site))) {
                 throw new PinnedVersionLost(site);
             }
         }
-        from.versions().forEach(trips::pinned);
+        versions.forEach(trips::pinned);
         SortedMap<SiteId, Announcement> pinned =
-                pin(new TreeSet<>(from.versions().keySet()), from.versions());
+                pin(new TreeSet<>(versions.keySet()), versions);
         pinned.forEach((site, announcement) -> {
-            if (!announcement.version().equals(from.versions().get(site))) {
+            if (!announcement.version().equals(versions.get(site))) {
                 throw RoundTripFailures.misbehaved(site);
             }
         });
-        trips.continueFrom(from.traffic(), stepsSeen);
         return pinned;
     }
 

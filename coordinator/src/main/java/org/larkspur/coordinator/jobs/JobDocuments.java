@@ -99,10 +99,10 @@ public final class JobDocuments {
         return report.length == 0 ? AttemptReport.BLANK.failed(LOST) : JSON.readValue(report, AttemptReport.class);
     }
 
-    static void accept(LeaderTerm leaderTerm, JobId id, String requestId, JobRequest request, Explanation plan) {
+    static void accept(LeaderTerm leaderTerm, JobId id, String requestId, JobRequest request, byte[] plan) {
         leaderTerm.commit(
                 new Command.Accept(id, request.submission().analyst(), requestId, System.currentTimeMillis()),
-                Map.of(Document.REQUEST, encode(request, "script"), Document.PLAN, encodePlan(plan)));
+                Map.of(Document.REQUEST, encode(request, "script"), Document.PLAN, plan));
     }
 
     static void complete(LeaderTerm leaderTerm, AttemptId attempt, AttemptReport report, JobResult result) {
@@ -132,7 +132,7 @@ public final class JobDocuments {
     }
 
     /** A plan is only for reading, so one that is too long is cut to its estimate rather than fail the job. */
-    private static byte[] encodePlan(Explanation plan) {
+    static byte[] encodePlan(Explanation plan) {
         String note = "The plan was too long to keep.";
         return toJson(plan)
                 .or(() -> toJson(new Explanation(plan.estimate(), List.of(), List.of(), plan.warnings(), note)))

@@ -3,12 +3,14 @@ package org.larkspur.coordinator.jobs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AnalystId;
@@ -106,7 +108,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         leading.checkRoomFor(analyst);
         documents.checkRoomForJob(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
-        JobDocuments.accept(leading.leaderTerm(), id, requestId, request, explain(request));
+        JobDocuments.accept(leading.leaderTerm(), id, requestId, request, planOf(request));
         Optional<Job> accepted = ledger.job(id);
         if (accepted.isEmpty()) {
             return repeated(ledger.requested(analyst, requestId).orElseThrow(), request);
@@ -114,6 +116,13 @@ public final class Jobs implements Leadership, AutoCloseable {
         LOG.info("job {}: accepted from {}", id, analyst);
         leading.enqueue(List.of(accepted.get()));
         return id;
+    }
+
+    /** A repeat keeps the first run's plan, since today's catalog may lack its columns. */
+    private byte[] planOf(JobRequest request) throws IOException, InterruptedException {
+        Repeat repeat = request.submission().repeats();
+        Optional<byte[]> first = repeat == null ? Optional.empty() : documents.plan(new JobId(repeat.job()));
+        return first.isPresent() ? first.get() : JobDocuments.encodePlan(explain(request));
     }
 
     /** @throws LarkspurException if the script is refused */
@@ -220,6 +229,8 @@ public final class Jobs implements Leadership, AutoCloseable {
     private static String difference(Submission first, Submission second) {
         if (!first.script().equals(second.script())) {
             return "another script";
+        } else if (!Objects.equals(first.repeats(), second.repeats())) {
+            return "other versions of the data";
         }
         return first.args().equals(second.args()) ? "other sites" : "other arguments";
     }

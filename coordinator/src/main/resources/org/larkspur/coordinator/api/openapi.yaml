@@ -20,16 +20,7 @@ paths:
       summary: Submit a script
       requestBody: {$ref: "#/components/requestBodies/Submission"}
       responses:
-        "202":
-          description: The job is durable.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [id]
-                additionalProperties: false
-                properties:
-                  id: {type: string}
+        "202": {$ref: "#/components/responses/Accepted"}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
     get:
@@ -81,6 +72,19 @@ paths:
       description: The job fails with `CANCELLED`. One that has already ended stays as it is.
       responses:
         "200": {$ref: "#/components/responses/Job"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{id}/repeat:
+    parameters:
+      - $ref: "#/components/parameters/JobId"
+    post:
+      summary: Run a job that has ended again, on the versions that it had
+      description: The new job fails with `VERSION_UNAVAILABLE` if a site no longer keeps its version.
+      parameters:
+        - {name: request_id, in: query, description: As in a submission., schema: {type: string}}
+      responses:
+        "202": {$ref: "#/components/responses/Accepted"}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -301,6 +305,16 @@ components:
                 additionalProperties: {type: string, maxLength: 256}
 
   responses:
+    Accepted:
+      description: The job is durable.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id]
+            additionalProperties: false
+            properties:
+              id: {type: string}
     Redirect:
       description: Ask the leader.
       headers:

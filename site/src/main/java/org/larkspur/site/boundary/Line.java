@@ -86,6 +86,7 @@ record Line(byte[] bytes, String prev, LogHead head) {
         json.append(script.sites().stream()
                 .map(site -> quoted(site.name()))
                 .collect(Collectors.joining(",", ",\"sites\":[", "]")));
+        script.repeats().ifPresent(job -> text(json, "repeats", job.name()));
         if (withText) {
             json.append(",\"script_text\":").append(quoted(script.text()));
         }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -65,7 +66,7 @@ final class Attempts {
 
     private final Fence fence;
     private final Suspects suspects;
-
+    private final ServedJobs served;
     private final SiteStore store;
     private final PolicyFile policy;
     private final Evaluator evaluator;
@@ -81,11 +82,11 @@ final class Attempts {
     private long claimedAt;
 
     Attempts(
-            Fence fence, Suspects suspects, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+            Fence fence, Suspects suspects, ServedJobs served, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
 
         this.fence = fence;
         this.suspects = suspects;
-
+        this.served = served;
         this.store = store;
         this.policy = policy;
         this.evaluator = evaluator;
@@ -115,12 +116,13 @@ final class Attempts {
         return policy.current();
     }
 
-    /** @param resumed the version that the attempt pinned under an earlier leader, if it had one */
+    /** @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats */
     synchronized Outcome<Snapshot> open(
             long term,
             AttemptId attempt,
             AnalystId analyst,
             JobScript script,
+            ServedJobs.Job job,
             Set<DatasetName> datasets,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
@@ -138,9 +140,14 @@ final class Attempts {
             return new Refused<>(Refusal.MALFORMED);
         }
 
-        Optional<Pin> pin = lease == null && resumed.isEmpty()
-                ? Optional.of(store.pinCurrent())
-                : store.pin(resumed.orElseGet(() -> lease.snapshot().version()));
+        Optional<Pin> pin;
+        if (lease != null) {
+            pin = store.pin(lease.snapshot().version());
+        } else if (resumed.isPresent()) {
+            pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
+        } else {
+            pin = Optional.of(store.pinCurrent());
+        }
         if (pin.isEmpty()) {
             return new Refused<>(Refusal.VERSION_GONE);
         }
@@ -149,6 +156,9 @@ final class Attempts {
         if (objection.isPresent()) {
             pin.get().close();
             return new Refused<>(objection.get());
+        }
+        if (lease == null && resumed.isEmpty()) {
+            served.note(snapshot.version(), analyst, script, job);
         }
         Lease opened = lease == null
                 ? new Lease(analyst, script, pin.get(), memory.lastVerdicts)
@@ -166,6 +176,12 @@ final class Attempts {
 
         opened.renew(clock.nanos());
         return new Granted<>(opened, snapshot);
+    }
+
+    /** To any job but one that it has served, an old version is as good as gone. */
+    private Optional<Pin> pinFor(DataVersion version, BooleanSupplier wasServed) {
+        boolean isOld = !version.equals(store.current().version()) && store.versions().contains(version);
+        return isOld && !wasServed.getAsBoolean() ? Optional.empty() : store.pin(version);
     }
 
     private Optional<Refusal> objectionTo(
@@ -207,7 +223,7 @@ final class Attempts {
         }
         Lease lease = leases.computeIfAbsent(
                 attempt,
-                _ -> store.pin(purpose.version())
+                _ -> pinFor(purpose.version(), () -> served.hasAny(purpose.version(), purpose.analyst(), script))
                         .map(pin -> new Lease(purpose.analyst(), script, pin, memory.lastVerdicts))
                         .orElse(null));
         if (lease == null || !lease.snapshot().version().equals(purpose.version())) {

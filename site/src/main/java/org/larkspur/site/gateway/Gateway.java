@@ -63,8 +63,10 @@ public final class Gateway implements AutoCloseable {
         this.peers = new UnreachedPeers(clock);
         this.status =
                 new SiteStatus(store, log, evaluator, new MissingLine(markFolder), new ProvisionalStore(markFolder));
-        this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), store, policy, evaluator, clock);
+        ServedJobs served = new ServedJobs(markFolder);
+        this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
+        store.onPublish(() -> served.keepOnly(store.versions()));
     }
 
     /** Call it once. It returns without waiting for any coordinator, and closing the gateway closes the dialer. */

@@ -15,6 +15,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
@@ -165,6 +166,7 @@ final class Session {
         Set<DatasetName> datasets;
         List<SiteId> sites;
         Optional<DataVersion> resumed;
+        Optional<JobId> repeats;
         try {
             purpose = new Purpose(
                     new AnalystId(open.getAnalyst()), stamp, site.current().version());
@@ -173,6 +175,7 @@ final class Session {
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
+            repeats = Optional.of(open.getRepeats()).filter(id -> !id.isEmpty()).map(JobId::new);
         } catch (IllegalArgumentException malformed) {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
@@ -182,13 +185,14 @@ final class Session {
             return;
         }
         Map<String, Object> args = ArgumentCodec.decode(open.getArgsMap());
-        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript(), sites);
+        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript(), sites, repeats);
         refusals.granted(
                         attempts.open(
                                 open.getTerm(),
                                 stamp.attempt(),
                                 purpose.analyst(),
                                 JobScript.of(script.subject().scriptSha256(), args),
+                                new ServedJobs.Job(repeats.orElse(stamp.attempt().job()), sites),
                                 datasets,
                                 resumed),
                         purpose)

@@ -33,6 +33,11 @@ public final class JobScript {
         return new JobScript(subject, Optional.empty());
     }
 
+    /** The same for the same script with the same arguments. */
+    public String name() {
+        return subject.map(Lineage::toString).orElse("");
+    }
+
     public boolean mayBe(JobScript other) {
         return subject.isEmpty() || subject.equals(other.subject);
     }

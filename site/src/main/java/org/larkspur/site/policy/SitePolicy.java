@@ -37,6 +37,7 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param derived by dataset, formulas that a procedure may take as columns, besides the usual ones
  * @param weights by dataset, formulas that a procedure may take as a weight or an offset
  * @param leastLenders the fewest sites, this one included, whose rows of a dataset a job must pool; see {@link LenderCount}
+ * @param keptVersions how many old versions the site keeps, so that their jobs can be repeated
  */
 public record SitePolicy(
         int threshold,
@@ -48,8 +49,9 @@ public record SitePolicy(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> foldSeeds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> weights,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders, int keptVersions) {
     static final int UNSTATED = 0;
+    static final int USUALLY_KEPT = 2;
 
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
@@ -66,6 +68,9 @@ public record SitePolicy(
     public SitePolicy {
         if (leastLenders < 0) {
             throw new IllegalArgumentException("\"least_lenders\" cannot be negative");
+        }
+        if (keptVersions < 0) {
+            throw new IllegalArgumentException("\"kept_versions\" cannot be negative");
         }
         if (threshold < LEAST_THRESHOLD) {
             throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
@@ -89,7 +94,7 @@ public record SitePolicy(
             Set<String> datasets,
             Set<String> scripts,
             Set<String> maskedJoinsWith) {
-        this(threshold, analysts, datasets, scripts, maskedJoinsWith, Map.of(), Set.of(), Map.of(), Map.of(), UNSTATED);
+        this(threshold, analysts, datasets, scripts, maskedJoinsWith, Map.of(), Set.of(), Map.of(), Map.of(), UNSTATED, USUALLY_KEPT);
     }
 
     public static SitePolicy read(Path file) throws IOException {
@@ -106,7 +111,7 @@ public record SitePolicy(
                         "weights",
                         Map.of(),
                         "least_lenders",
-                        UNSTATED));
+                        UNSTATED, "kept_versions", USUALLY_KEPT));
     }
 
     /** Empty unless the column is declared. */
@@ -165,13 +170,13 @@ public record SitePolicy(
                         foldSeeds,
                         derived,
                         weights,
-                        leastLenders)
+                        leastLenders, keptVersions)
                 : this;
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
         return new SitePolicy(
-                threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights, leastLenders);
+                threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights, leastLenders, keptVersions);
     }
 
     /** The same terms, for a file in another folder than the one that they were read from. */
@@ -191,15 +196,15 @@ public record SitePolicy(
                 foldSeeds,
                 derived,
                 weights,
-                leastLenders);
+                leastLenders, keptVersions);
     }
 
     public void write(Path file) throws IOException {
         JsonFile.write(file, this);
     }
 
-    /** The same threshold, with nobody admitted. */
+    /** The same threshold and the same old versions, with nobody admitted. */
     SitePolicy closed() {
-        return new SitePolicy(threshold, Set.of(), Set.of(), Set.of(), Set.of());
+        return new SitePolicy(threshold, Set.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), Map.of(), UNSTATED, keptVersions);
     }
 }

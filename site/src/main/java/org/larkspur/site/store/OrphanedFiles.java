@@ -7,10 +7,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** What a refused publication, a crash or a retired version leaves in one of the store's own folders. */
-final class OrphanedFiles {
+public final class OrphanedFiles {
     private OrphanedFiles() {}
 
-    static void delete(Path folder, Set<Path> except) throws IOException {
+    public static void delete(Path folder, Set<Path> except) throws IOException {
         if (Files.isDirectory(folder)) {
             try (Stream<Path> entries = Files.list(folder)) {
                 for (Path entry : entries.filter(path -> !except.contains(path)).toList()) {

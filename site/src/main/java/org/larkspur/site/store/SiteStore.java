@@ -137,8 +137,22 @@ public final class SiteStore implements AutoCloseable {
         versions.endGrace();
     }
 
+    /** The current one, and those that jobs may still be using. */
     public int versionsHeld() {
-        return versions.publications().size();
+        return versions.publications().size() - versionsKept();
+    }
+
+    /** The others, which only a repeat would use. */
+    public int versionsKept() {
+        return versions.merelyKept();
+    }
+
+    public void keepOldVersions(int count) {
+        versions.keep(count);
+    }
+
+    public List<DataVersion> versions() {
+        return versions.publications().stream().map(Publication::version).toList();
     }
 
     /** The listener runs on the publisher's thread, once the new version is current. */

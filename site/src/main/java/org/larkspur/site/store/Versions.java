@@ -10,6 +10,7 @@ import org.larkspur.algebra.id.DataVersion;
 /** The versions that jobs can pin, oldest first. No call waits for a disk. */
 final class Versions {
     private final SequencedMap<DataVersion, Served> served = new LinkedHashMap<>();
+    private int kept;
 
     private static final class Served {
         private Publication publication;
@@ -21,6 +22,10 @@ final class Versions {
             this.publication = publication;
             this.snapshot = snapshot;
             this.keptUntilNanos = System.nanoTime() + grace.toNanos();
+        }
+
+        boolean isUnused() {
+            return pins == 0 && System.nanoTime() - keptUntilNanos >= 0;
         }
     }
 
@@ -60,11 +65,23 @@ final class Versions {
         served.values().forEach(version -> version.keptUntilNanos = now);
     }
 
+    /** So many of the latest old versions stay although nothing pins them, so that their jobs can be repeated. */
+    synchronized void keep(int count) {
+        kept = count;
+    }
+
+    /** How many stay for that reason alone. */
+    synchronized int merelyKept() {
+        return (int) served.sequencedValues().reversed().stream().skip(1).limit(kept).filter(Served::isUnused).count();
+    }
+
     /** @return whether any version was retired */
     synchronized boolean retireUnpinned() {
-        Served current = served.lastEntry().getValue();
-        long now = System.nanoTime();
-        return served.values().removeIf(old -> old != current && old.pins == 0 && now - old.keptUntilNanos >= 0);
+        return served.values()
+                .removeAll(served.sequencedValues().reversed().stream()
+                        .skip(1L + kept)
+                        .filter(Served::isUnused)
+                        .toList());
     }
 
     private Pin pin(Served version) {
