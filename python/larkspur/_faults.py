@@ -74,6 +74,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
             "estimated across the sites. Check the bins, or group the levels in an expression of your own."
         )
+    elif problem == "has a rare value":
+        _arguments.warn(
+            f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "
+            "at some lender. Keep it a number, or ask the owners to pool its rare values."
+        )
     elif problem == "is not clipped":
         _arguments.warn(
             f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "

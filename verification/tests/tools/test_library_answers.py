@@ -29,8 +29,9 @@ def _loans():
     loans["home"] = random.choice(["own", "rent", "boat"], ROWS, p=[0.5, 0.45, 0.05])
     loans["arrears"] = random.gamma(9, 50, ROWS) * (random.random(ROWS) < 0.08) * (loans.home != "boat")
     loans["savings"] = np.where(random.random(ROWS) < 0.3, 0, random.gamma(2, 500, ROWS))
-    # The first borrower alone was late three times, has no months, and is in arrears on a boat.
-    loans.loc[0, ["late", "months", "home", "arrears"]] = [3, np.nan, "boat", 500]
+    loans["cards"], loans["records"] = random.integers(0, 2, ROWS), random.poisson(0.14, ROWS)
+    # The first borrower alone was late three times, has two cards, has no months, and is in arrears on a boat.
+    loans.loc[0, ["late", "cards", "months", "home", "arrears"]] = [3, 2, np.nan, "boat", 500]
     return loans
 
 
@@ -78,9 +79,9 @@ def test_the_bins_of_similar_models_tell_no_default(cluster):
     assert max(abs(events - labels[:rank].sum()) for rank, _, events in edges) <= 11
 
 
-def test_only_the_library_is_told_the_secret(cluster):
-    outcome = cluster.run("#@ data: dataset\nstop($data_secret)", {"data": "loans"})
-    assert "data_secret" in outcome.error["message"] or outcome.error["code"] == "POLICY_DENIED"
+def test_only_the_library_is_told_the_secret(client):
+    with pytest.raises(errors.ScriptError, match="data_secret"):
+        client.explain("#@ data: dataset\nstop($data_secret)", {"data": "loans"})
 
 
 @pytest.mark.parametrize(
@@ -117,6 +118,9 @@ def test_no_bin_is_one_value_but_for_a_few_rows(client):
     assert len(client.woe("loans", "late", "bad").table) == 2
     assert len(Ridge(0, encoding="onehot", client=client).fit("loans", "income", ["late"]).coef_) == 1
     assert len(client.without("north").means("loans", "income", by="late")) == 3
+    with pytest.warns(UserWarning, match="only one bin"):
+        assert len(client.means("loans", "income", by="cards")) == 1
+    assert len(client.means("loans", "income", by="records")) == 2
 
 
 @pytest.mark.parametrize(

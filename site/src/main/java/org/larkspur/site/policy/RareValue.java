@@ -32,9 +32,11 @@ record RareValue(DatasetName dataset, int column, boolean hiddenByOthers) implem
                 .filter(rows -> rows < SitePolicy.LEAST_THRESHOLD)
                 .sorted()
                 .toList();
+        // Its bins, itself and one curve tell four values apart.
+        boolean together = hiddenByOthers && rowsOf.size() > 4;
         return rowsOf.size() <= MOST_VALUES
                 && !small.isEmpty()
-                && (hiddenByOthers ? small.stream().mapToLong(rows -> rows).sum() : small.getFirst()) <= HANDFUL;
+                && (together ? small.stream().mapToLong(rows -> rows).sum() : small.getFirst()) <= HANDFUL;
     }
 
     @Override
