@@ -146,7 +146,8 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
             )
         case "does not keep the order of its rows":
             return TooFewRows(
-                f"'{name}' has no bins at sites that approve their scripts: it has a few gaps, or is of negative values",
+                f"'{name}' has no bins at sites that approve their scripts: it is of a column with negative values, "
+                "or with both zeros and a few gaps",
                 "Bin the stored column in place of its logarithm, root or square. Turn a ratio upside down.",
             )
         case "is too small":

@@ -30,8 +30,9 @@ def _loans():
     loans["arrears"] = random.gamma(9, 50, ROWS) * (random.random(ROWS) < 0.08) * (loans.home != "boat")
     loans["savings"] = np.where(random.random(ROWS) < 0.3, 0, random.gamma(2, 500, ROWS))
     loans["cards"], loans["records"] = random.integers(0, 2, ROWS), random.poisson(0.14, ROWS)
-    # The first borrower alone was late three times, has two cards, has no months, and is in arrears on a boat.
-    loans.loc[0, ["late", "cards", "months", "home", "arrears"]] = [3, 2, np.nan, "boat", 500]
+    loans["limit"], loans["trend"] = random.gamma(9, 500, ROWS), random.normal(size=ROWS)
+    # The first borrower alone was late three times, has two cards, no limit and no months, and is in arrears on a boat.
+    loans.loc[0, ["late", "cards", "limit", "months", "home", "arrears"]] = [3, 2, 0, np.nan, "boat", 500]
     return loans
 
 
@@ -106,10 +107,19 @@ def test_formulas_that_order_the_rows_alike_have_the_same_bins(client, formulas)
     assert np.diff(sorted(cuts)).min() >= 50
 
 
-def test_a_curve_that_moves_a_few_rows_to_another_bin_has_no_bins(client):
-    with pytest.raises(errors.TooFewRows, match="upside down"):
-        client.woe("loans", "income / months", "bad")
-    assert len(client.woe("loans", "months / income", "bad").table) > 5
+def test_the_few_rows_that_a_curve_lacks_stay_in_their_bin(client):
+    for formulas in ["months / income", "income / months"], ["limit", "log(limit)"]:
+        one, other = (client.woe("loans", formula, "bad", bins=100).table for formula in formulas)
+        assert len(one) > 8 and sorted(one.event_rate) == sorted(other.event_rate)
+    model = LogisticRegression(penalty=None, encoding="woe", client=client)
+    assert_matches_statsmodels(model.fit("loans", "bad", ["income / months", "log(limit)", "log(savings)"]), LOANS)
+    with pytest.raises(errors.TooFewRows, match="negative values"):
+        client.woe("loans", "trend ** 2", "bad")
+
+
+def test_the_infinities_of_a_logarithm_join_its_lowest_bin(cluster):
+    bins = np.split(call(cluster, "woe", columns="log(savings)", label="bad").outputs["bins"], 2)[0][:-1]
+    assert_array_equal(bins[:, 3].cumsum(), [(LOANS.savings <= np.exp(upper)).sum() for upper in bins[:, 1]])
 
 
 def test_no_bin_is_one_value_but_for_a_few_rows(client):

@@ -15,7 +15,8 @@ import org.larkspur.algebra.id.SiteId;
  * @param sites those to whose rows the job is confined. If none is named, it has all the sites' rows
  * @param repeats null unless it is to run on an earlier job's versions
  */
-public record Submission(AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites, Repeat repeats) {
+public record Submission(
+        AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites, Repeat repeats) {
     public Submission {
         args = Collections.unmodifiableSortedMap(new TreeMap<>(args));
         sites = Collections.unmodifiableSortedSet(sites == null ? new TreeSet<>() : new TreeSet<>(sites));

@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
+import org.larkspur.site.policy.ExposedColumns;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.DroppedRows;
-import org.larkspur.site.policy.ExposedColumns;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.SiteStore;
@@ -108,8 +108,10 @@ final class SiteHttp implements AutoCloseable {
                                 .formatted(config.site(), published.version(), published.summary()));
             }
             try (Pin current = store.pinCurrent()) {
-                String warnings = ExposedColumns.warnings(current.snapshot(), running.get().gateway().policy());
-                return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary() + warnings);
+                String warnings = ExposedColumns.warnings(
+                        current.snapshot(), running.get().gateway().policy());
+                return new Reply(
+                        HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary() + warnings);
             }
         } catch (ImportException | InvalidPathException e) {
             return new Reply(HttpURLConnection.HTTP_BAD_REQUEST, TEXT, e.getMessage());

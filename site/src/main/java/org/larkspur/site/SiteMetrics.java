@@ -36,7 +36,10 @@ final class SiteMetrics {
         gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
         gauge("scan.consumers", "Fragments in the shared scan, or waiting for it", scan(ScanGauges::consumers));
         gauge("versions", "Data versions held", site -> site.store().versionsHeld());
-        gauge("kept.versions", "Old versions kept only for repeats", site -> site.store().versionsKept());
+        gauge(
+                "kept.versions",
+                "Old versions kept only for repeats",
+                site -> site.store().versionsKept());
         gauge("workers", "Workers that answer and hold their blocks", workerGauges(WorkerGauges::ready));
         counter("workers.passes", "Passes that the workers took", workerGauges(WorkerGauges::passesAtWorkers));
         counter(

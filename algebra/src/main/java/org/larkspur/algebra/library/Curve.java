@@ -27,7 +27,8 @@ public record Curve(Kind kind, Formula base) {
         if (call.isCallOf("finite")) {
             return of(first);
         } else if (call.isCallOf("log") && first instanceof Formula.Call sum && sum.isCallOf("+")) {
-            Formula other = sum.operands().getFirst().equals(ONE) ? sum.operands().getLast() : sum.operand(0);
+            Formula other =
+                    sum.operands().getFirst().equals(ONE) ? sum.operands().getLast() : sum.operand(0);
             return sum.operands().contains(ONE) && other instanceof Formula.Name
                     ? new Curve(Kind.LOG_OF_ONE_MORE, other)
                     : none;
@@ -41,7 +42,9 @@ public record Curve(Kind kind, Formula base) {
             case "^" -> last.equals(new Formula.Literal(2)) ? new Curve(Kind.SQUARE, first) : none;
             case "/" ->
                 last instanceof Formula.Name
-                        ? new Curve(Kind.INVERSE, new Formula.Call("/", call.operands().reversed()))
+                        ? new Curve(
+                                Kind.INVERSE,
+                                new Formula.Call("/", call.operands().reversed()))
                         : none;
             default -> none;
         };

@@ -49,8 +49,11 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
                 parameters.add(Parameter.declaredBy(line));
             }
         }
-        return Optional.of(
-                new Signature(List.copyOf(parameters), uses.contains("curves"), uses.contains("comparisons"), lines.contains(GUARDS_PAIRS)));
+        return Optional.of(new Signature(
+                List.copyOf(parameters),
+                uses.contains("curves"),
+                uses.contains("comparisons"),
+                lines.contains(GUARDS_PAIRS)));
     }
 
     /**

@@ -17,9 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
-import java.util.UUID;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -115,7 +115,9 @@ public final class ApiClient {
 
     /** Returns the new job's id. */
     public String repeat(String id) throws IOException, InterruptedException {
-        return call("POST", jobPath(id) + "/repeat?request_id=" + UUID.randomUUID(), "").path("id").asText();
+        return call("POST", jobPath(id) + "/repeat?request_id=" + UUID.randomUUID(), "")
+                .path("id")
+                .asText();
     }
 
     public void cancel(String id) throws IOException, InterruptedException {

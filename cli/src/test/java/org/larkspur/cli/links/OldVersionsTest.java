@@ -60,7 +60,7 @@ class OldVersionsTest {
     }
 
     private static Federation open(Simulation world, String job, Submission submission) throws Exception {
-        return world.finish(world.begin(
-                () -> world.hub(Simulation.FIRST).open(Questions.attempt(job), submission, Set.of(LOANS))));
+        return world.finish(
+                world.begin(() -> world.hub(Simulation.FIRST).open(Questions.attempt(job), submission, Set.of(LOANS))));
     }
 }

@@ -14,7 +14,8 @@ import org.larkspur.coordinator.jobs.Jobs;
 /** Runs a job that has ended once more, on the versions that it pinned. */
 record RepeatRoute(Jobs jobs) {
     void repeat(AnalystId analyst, Context http) throws IOException, InterruptedException {
-        String requestId = JobBody.requestId(ApiJson.MAPPER.createObjectNode().put("request_id", http.queryParam("request_id")));
+        String requestId =
+                JobBody.requestId(ApiJson.MAPPER.createObjectNode().put("request_id", http.queryParam("request_id")));
         JobId id = JobRoutes.id(http);
         JobStatus first = JobRoutes.found(jobs.status(analyst, id, Duration.ZERO));
         if (!first.job().hasEnded()) {

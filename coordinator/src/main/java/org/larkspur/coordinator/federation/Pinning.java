@@ -53,7 +53,10 @@ final class Pinning {
         }
         if (submission.repeats() != null) {
             Map<SiteId, DataVersion> versions = new TreeMap<>();
-            submission.repeats().versions().forEach((site, name) -> versions.put(new SiteId(site), new DataVersion(name)));
+            submission
+                    .repeats()
+                    .versions()
+                    .forEach((site, name) -> versions.put(new SiteId(site), new DataVersion(name)));
             return pinAgain(versions);
         }
         hub.awaitAnnouncements(submission.sites());
@@ -89,8 +92,7 @@ final class Pinning {
             }
         }
         versions.forEach(trips::pinned);
-        SortedMap<SiteId, Announcement> pinned =
-                pin(new TreeSet<>(versions.keySet()), versions);
+        SortedMap<SiteId, Announcement> pinned = pin(new TreeSet<>(versions.keySet()), versions);
         pinned.forEach((site, announcement) -> {
             if (!announcement.version().equals(versions.get(site))) {
                 throw RoundTripFailures.misbehaved(site);

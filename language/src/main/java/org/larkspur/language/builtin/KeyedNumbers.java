@@ -23,7 +23,8 @@ final class KeyedNumbers {
         return call.tabulate(keys.rows(), cols, (row, col) -> {
             double[] key = Arrays.copyOfRange(keys.values(), row * keys.cols(), (row + 1) * keys.cols());
             // Adding 0 makes one key of 0 and -0.
-            String hash = Sha256.hex(secret + Arrays.stream(key).mapToObj(cell -> cell + 0.0).toList() + col);
+            String hash = Sha256.hex(
+                    secret + Arrays.stream(key).mapToObj(cell -> cell + 0.0).toList() + col);
             return Math.scalb((double) Long.parseLong(hash, 0, HEX_DIGITS, 16), -4 * HEX_DIGITS);
         });
     }

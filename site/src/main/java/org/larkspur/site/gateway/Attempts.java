@@ -82,7 +82,13 @@ final class Attempts {
     private long claimedAt;
 
     Attempts(
-            Fence fence, Suspects suspects, ServedJobs served, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+            Fence fence,
+            Suspects suspects,
+            ServedJobs served,
+            SiteStore store,
+            PolicyFile policy,
+            Evaluator evaluator,
+            AwakeClock clock) {
 
         this.fence = fence;
         this.suspects = suspects;
@@ -180,7 +186,8 @@ final class Attempts {
 
     /** To any job but one that it has served, an old version is as good as gone. */
     private Optional<Pin> pinFor(DataVersion version, BooleanSupplier wasServed) {
-        boolean isOld = !version.equals(store.current().version()) && store.versions().contains(version);
+        boolean isOld =
+                !version.equals(store.current().version()) && store.versions().contains(version);
         return isOld && !wasServed.getAsBoolean() ? Optional.empty() : store.pin(version);
     }
 

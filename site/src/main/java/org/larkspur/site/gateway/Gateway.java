@@ -64,7 +64,8 @@ public final class Gateway implements AutoCloseable {
         this.status =
                 new SiteStatus(store, log, evaluator, new MissingLine(markFolder), new ProvisionalStore(markFolder));
         ServedJobs served = new ServedJobs(markFolder);
-        this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
+        this.attempts =
+                new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
         store.onPublish(() -> served.keepOnly(store.versions()));
     }

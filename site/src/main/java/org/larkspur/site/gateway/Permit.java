@@ -64,7 +64,9 @@ record Permit(
 
     /** Whether these approvals came during the step, and want the rows looked at before anything leaves. */
     boolean needsProbesUnder(Approvals now) {
-        return !now.equals(approvals) && !(screenUnder(now).probes().isEmpty() && screenUnder(now).rarities().isEmpty());
+        return !now.equals(approvals)
+                && !(screenUnder(now).probes().isEmpty()
+                        && screenUnder(now).rarities().isEmpty());
     }
 
     /** Whether the step's verdicts were reached under a threshold that has since been raised. */

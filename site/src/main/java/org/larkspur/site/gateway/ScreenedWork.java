@@ -42,12 +42,17 @@ record ScreenedWork(Work admitted, List<Probe> probes, List<Optional<Verdict>> o
      * @param rarity refuses the whole work, if one is found
      * @param probed is told if the rows have passed that search and the probes
      */
-    CompletableFuture<List<Verdict>> completed(CompletableFuture<List<Verdict>> evaluation, CompletableFuture<Optional<Refusal>> rarity, Runnable probed) {
-        if (probes.isEmpty() && admitted.fragments().size() == objections.size() && rarity.state() == Future.State.SUCCESS && rarity.resultNow().isEmpty()) {
+    CompletableFuture<List<Verdict>> completed(
+            CompletableFuture<List<Verdict>> evaluation, CompletableFuture<Optional<Refusal>> rarity, Runnable probed) {
+        if (probes.isEmpty()
+                && admitted.fragments().size() == objections.size()
+                && rarity.state() == Future.State.SUCCESS
+                && rarity.resultNow().isEmpty()) {
             probed.run();
             return evaluation;
         }
-        return evaluation.thenCombine(rarity, (evaluated, found) -> found.map(this::refused).orElseGet(() -> merged(evaluated, probed)));
+        return evaluation.thenCombine(
+                rarity, (evaluated, found) -> found.map(this::refused).orElseGet(() -> merged(evaluated, probed)));
     }
 
     private List<Verdict> refused(Refusal refusal) {

@@ -51,7 +51,8 @@ final class ServedJobs {
 
     boolean has(DataVersion version, AnalystId analyst, JobScript script, Job job) {
         try {
-            return Files.readString(fileOf(version, analyst, script), StandardCharsets.ISO_8859_1).contains(job.line());
+            return Files.readString(fileOf(version, analyst, script), StandardCharsets.ISO_8859_1)
+                    .contains(job.line());
         } catch (IOException _) {
             return false;
         }

@@ -192,7 +192,8 @@ final class Session {
                                 stamp.attempt(),
                                 purpose.analyst(),
                                 JobScript.of(script.subject().scriptSha256(), args),
-                                new ServedJobs.Job(repeats.orElse(stamp.attempt().job()), sites),
+                                new ServedJobs.Job(
+                                        repeats.orElse(stamp.attempt().job()), sites),
                                 datasets,
                                 resumed),
                         purpose)

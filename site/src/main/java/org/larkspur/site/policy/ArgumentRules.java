@@ -61,7 +61,13 @@ final class ArgumentRules {
         } catch (LarkspurException _) {
             return new Screen.Shut(Refusal.UNFIT_ARGUMENT);
         }
-        return new ProcedureShapes(signature, rules.columns, rules.conditions, rules.cohort, List.copyOf(rules.probes), rules.uses.rarities(!signature.guardsPairs()));
+        return new ProcedureShapes(
+                signature,
+                rules.columns,
+                rules.conditions,
+                rules.cohort,
+                List.copyOf(rules.probes),
+                rules.uses.rarities(!signature.guardsPairs()));
     }
 
     private void judge(Parameter parameter, Object value) {
@@ -200,7 +206,9 @@ final class ArgumentRules {
 
     private boolean isFlag(Formula test) {
         Segments own = new Segments(policy, names, false);
-        boolean admitted = names.one(test).recipe().op().isLogical() && own.cutBy(test) && own.starts().size() == 1;
+        boolean admitted = names.one(test).recipe().op().isLogical()
+                && own.cutBy(test)
+                && own.starts().size() == 1;
         if (admitted) {
             own.probe().ifPresent(probes::add);
             own.starts().forEach(uses::tested);

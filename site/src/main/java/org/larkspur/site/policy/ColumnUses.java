@@ -24,9 +24,10 @@ final class ColumnUses {
         pairsBeside(column).columns().add(indexOf(column));
     }
 
-    /** Counts have long thin tails, and log(1 + c) is their usual curve. Alone, it cannot tell the tail's values apart. */
+    /** Counts have long thin tails, and a logarithm is their usual curve. It does not tell so many values apart. */
     void inCurve(Variable column, Curve.Kind kind) {
-        values.add(new RareValue(datasetOf(column), indexOf(column), kind == Curve.Kind.LOG_OF_ONE_MORE));
+        values.add(new RareValue(
+                datasetOf(column), indexOf(column), kind == Curve.Kind.LOG || kind == Curve.Kind.LOG_OF_ONE_MORE));
         asStored(column);
     }
 
@@ -42,7 +43,10 @@ final class ColumnUses {
                 .merge(
                         indexOf(column),
                         List.copyOf(starts),
-                        (some, more) -> Stream.concat(some.stream(), more.stream()).distinct().sorted().toList());
+                        (some, more) -> Stream.concat(some.stream(), more.stream())
+                                .distinct()
+                                .sorted()
+                                .toList());
     }
 
     List<Rarity> rarities(boolean ofPairsToo) {

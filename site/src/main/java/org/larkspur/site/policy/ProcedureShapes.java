@@ -47,7 +47,8 @@ final class ProcedureShapes implements Screen {
             List<RowExpr> columns,
             Set<RowExpr> conditions,
             Set<RowExpr> cohort,
-            List<Probe> probes, List<Rarity> rarities) {
+            List<Probe> probes,
+            List<Rarity> rarities) {
         this.rarities = rarities;
         this.signature = signature;
         this.cohort = cohort;

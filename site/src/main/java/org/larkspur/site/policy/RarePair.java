@@ -39,7 +39,9 @@ record RarePair(DatasetName dataset, Set<Integer> columns, Set<Integer> numerato
 
         BitSet count(double[] cells) {
             BitSet members = new BitSet();
-            IntStream.range(0, cells.length).filter(row -> test.test(cells[row])).forEach(members::set);
+            IntStream.range(0, cells.length)
+                    .filter(row -> test.test(cells[row]))
+                    .forEach(members::set);
             rows += members.cardinality();
             return members;
         }

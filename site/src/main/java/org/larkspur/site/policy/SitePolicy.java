@@ -49,7 +49,8 @@ public record SitePolicy(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> foldSeeds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> weights,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders, int keptVersions) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders,
+        int keptVersions) {
     static final int UNSTATED = 0;
     static final int USUALLY_KEPT = 2;
 
@@ -94,7 +95,18 @@ public record SitePolicy(
             Set<String> datasets,
             Set<String> scripts,
             Set<String> maskedJoinsWith) {
-        this(threshold, analysts, datasets, scripts, maskedJoinsWith, Map.of(), Set.of(), Map.of(), Map.of(), UNSTATED, USUALLY_KEPT);
+        this(
+                threshold,
+                analysts,
+                datasets,
+                scripts,
+                maskedJoinsWith,
+                Map.of(),
+                Set.of(),
+                Map.of(),
+                Map.of(),
+                UNSTATED,
+                USUALLY_KEPT);
     }
 
     public static SitePolicy read(Path file) throws IOException {
@@ -111,7 +123,9 @@ public record SitePolicy(
                         "weights",
                         Map.of(),
                         "least_lenders",
-                        UNSTATED, "kept_versions", USUALLY_KEPT));
+                        UNSTATED,
+                        "kept_versions",
+                        USUALLY_KEPT));
     }
 
     /** Empty unless the column is declared. */
@@ -170,13 +184,24 @@ public record SitePolicy(
                         foldSeeds,
                         derived,
                         weights,
-                        leastLenders, keptVersions)
+                        leastLenders,
+                        keptVersions)
                 : this;
     }
 
     public SitePolicy withMaskedJoins(Set<String> peers) {
         return new SitePolicy(
-                threshold, analysts, datasets, scripts, peers, segments, foldSeeds, derived, weights, leastLenders, keptVersions);
+                threshold,
+                analysts,
+                datasets,
+                scripts,
+                peers,
+                segments,
+                foldSeeds,
+                derived,
+                weights,
+                leastLenders,
+                keptVersions);
     }
 
     /** The same terms, for a file in another folder than the one that they were read from. */
@@ -196,7 +221,8 @@ public record SitePolicy(
                 foldSeeds,
                 derived,
                 weights,
-                leastLenders, keptVersions);
+                leastLenders,
+                keptVersions);
     }
 
     public void write(Path file) throws IOException {
@@ -205,6 +231,17 @@ public record SitePolicy(
 
     /** The same threshold and the same old versions, with nobody admitted. */
     SitePolicy closed() {
-        return new SitePolicy(threshold, Set.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), Map.of(), UNSTATED, keptVersions);
+        return new SitePolicy(
+                threshold,
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                Map.of(),
+                Set.of(),
+                Map.of(),
+                Map.of(),
+                UNSTATED,
+                keptVersions);
     }
 }

@@ -72,7 +72,11 @@ final class Versions {
 
     /** How many stay for that reason alone. */
     synchronized int merelyKept() {
-        return (int) served.sequencedValues().reversed().stream().skip(1).limit(kept).filter(Served::isUnused).count();
+        return (int) served.sequencedValues().reversed().stream()
+                .skip(1)
+                .limit(kept)
+                .filter(Served::isUnused)
+                .count();
     }
 
     /** @return whether any version was retired */

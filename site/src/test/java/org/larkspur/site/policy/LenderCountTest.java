@@ -21,7 +21,17 @@ class LenderCountTest {
     void anApprovedScriptRunsOnOneLenderOfSeveralOnlyIfItsOwnerSaysSo(
             String scripts, int least, int included, int leftOut, boolean enough) {
         SitePolicy policy = new SitePolicy(
-                50, Set.of("*"), Set.of("*"), Set.of(scripts), Set.of(), Map.of(), Set.of(), Map.of(), Map.of(), least, 0);
+                50,
+                Set.of("*"),
+                Set.of("*"),
+                Set.of(scripts),
+                Set.of(),
+                Map.of(),
+                Set.of(),
+                Map.of(),
+                Map.of(),
+                least,
+                0);
         assertThat(new LenderCount(included, leftOut).satisfies(policy)).isEqualTo(enough);
     }
 }
