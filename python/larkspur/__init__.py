@@ -14,12 +14,14 @@ from .catalog import Column, Dataset, Holding
 from .client import Client, connect
 from .errors import LarkspurError
 from .evidence import WeightOfEvidence
+from .influence import LenderInfluence, leave_one_lender_out
 from .job import Job, Result
 from .linear import GLM, LogisticRegression, Ridge
 from .model_selection import CrossValidation, cross_validate
 from .pca import PCA
 from .plan import Plan
 from .scorecard import Scorecard
+from .search import GridSearchCV, SequentialFeatureSelector
 from .stability import Stability
 from .status import Status
 from .validation import RegressionValidation, Validation
@@ -31,15 +33,18 @@ __all__ = [
     "Column",
     "CrossValidation",
     "Dataset",
+    "GridSearchCV",
     "Holding",
     "Job",
     "LarkspurError",
+    "LenderInfluence",
     "LogisticRegression",
     "Plan",
     "RegressionValidation",
     "Result",
     "Ridge",
     "Scorecard",
+    "SequentialFeatureSelector",
     "Stability",
     "Status",
     "Validation",
@@ -47,5 +52,6 @@ __all__ = [
     "connect",
     "cross_validate",
     "errors",
+    "leave_one_lender_out",
     "load",
 ]

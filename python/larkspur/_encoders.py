@@ -96,6 +96,11 @@ class Binned:
 Encoder = Numeric | Binned
 
 
+def contribution(encoder: Encoder, slopes: Matrix, value: float) -> float:
+    """What one raw value adds to a score."""
+    return float((encoder.transform(np.array([value])) @ slopes)[0])
+
+
 def describe(encoder: Encoder) -> str:
     if isinstance(encoder, Binned):
         coding = "weights of evidence of" if encoder.woe else "one-hot, against the first of"

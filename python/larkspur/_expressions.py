@@ -130,11 +130,11 @@ class Term:
                 raise ValueError("site(...) belongs in a filter, once, alone or joined to the rest by `and`")
         return OPERATORS[self.operator][0].format(*self._operands(lambda part: part.dml(column, rows)))
 
-    def _operands(self, written: Callable[["Term"], str]) -> list[str]:
+    def _operands(self, written: Callable[["Term"], str], quoted: Callable[[str], str] = _dml.string) -> list[str]:
         """A constant beside a text column is a level's code, and is written as its name."""
         levels = next((one.operands[0].levels for one in self.operands if one.kind == "text"), None)
         return [
-            _dml.string(levels[int(one.operands[0]) - 1]) if levels and one.operator == "constant" else written(one)
+            quoted(levels[int(one.operands[0]) - 1]) if levels and one.operator == "constant" else written(one)
             for one in self.operands
         ]
 

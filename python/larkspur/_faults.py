@@ -93,6 +93,8 @@ def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> 
             return ScriptError(f"{role}'{name}' {problem}")
         case "is 0 in every row":
             return ScriptError(f"every weight is 0 in '{name}'")
+        case "lies mostly in a few rows":
+            return TooFewRows(f"at some lender, a few rows have most of a class's weight in '{name}'", "Cap the weights.")
         case "has a class without weight":
             return ScriptError(f"sample_weight is 0 in every row of one class of '{name}'")
         case "does not have two classes":

@@ -39,6 +39,14 @@ class Call:
         self._subjects[f"the {role}"] = variable if isinstance(variable, Variable) else self.selection.variable(variable)
         return self.selection.formula(self._subjects[f"the {role}"].term)
 
+    def weight(self, name: str | None) -> str | None:
+        self.require_number("sample_weight", name)
+        return self.column("weight", name)
+
+    def require_number(self, argument: str, name: str | None) -> None:
+        if name is not None and self.selection.variable(name).kind == "text":
+            raise ValueError(f"{argument} must be a number, and '{name}' is text")
+
     def label(self, name: str, has_classes: bool = True) -> dict[str, Any]:
         """The arguments that give a label."""
         variable = self.selection.variable(name)

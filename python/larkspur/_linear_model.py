@@ -5,14 +5,14 @@ import math
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
 from . import _arguments, _dml, errors, stability, validation
 from ._bins import Bins, bin_arguments
-from ._encoders import Numeric
-from ._estimator import Estimator
+from ._encoders import Encoder, Numeric
+from ._estimator import Estimator, Prepared
 from ._expressions import Term
 from ._faults import UNSTABLE
 from ._labels import Matrix, table
@@ -20,6 +20,7 @@ from ._library import Call, unpacked
 from ._links import LINKS
 from ._selection import Columns, Selection, Variable
 from ._snapshot import restarting
+from ._sql import MEANS, Query
 from ._stored import typed_in
 from .client import Arguments
 from .job import Result
@@ -30,6 +31,18 @@ UNDETERMINED = "the columns do not determine the coefficients"
 
 PREDICTION = Variable("prediction", Term("constant", (0.0,)))
 """Stands for a number, where bins are labelled."""
+
+
+class Fit(NamedTuple):
+    """What a fit was given, once checked. `rows` and `args` are arguments of the library: its columns, and its method's."""
+
+    call: Call
+    label: Variable
+    variables: list[Variable]
+    chosen: bool
+    offset: Variable | None
+    rows: dict[str, Any]
+    args: dict[str, Any]
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -48,22 +61,11 @@ class LinearModel(Estimator):
         offset: str | None = None,
     ) -> Self:
         """`X` names a dataset, `y` the label, and `where` a cohort, as in 'term == "long" and fold(5, 7) != 1'."""
-        self._fit([self], self._call(X, where), y, columns, sample_weight, offset)
+        self._forget_fit()
+        self._fit([self], self._checked(self._call(X, where), y, columns, sample_weight, offset))
         return self
 
-    def _fit(
-        self,
-        models: Sequence["LinearModel"],
-        call: Call,
-        y: str,
-        columns: Columns,
-        sample_weight: str | None,
-        offset: str | None,
-        folds: str | None = None,
-    ) -> None:
-        """The `models` have this one's parameters. With `folds`, each is fitted without one of those."""
-        for model in models:
-            model._forget_fit()
+    def _checked(self, call: Call, y: str, columns: Columns, sample_weight: str | None, offset: str | None) -> Fit:
         _arguments.whole_number("max_iter", self.max_iter, 1)
         args = {"max_iter": self.max_iter, **self._arguments()}
         selection = call.selection
@@ -71,25 +73,32 @@ class LinearModel(Estimator):
         self._check_preparation(variables, self._has_classes)
         if y in [variable.name for variable in variables]:
             raise ValueError(f"'{y}' is the label, so it cannot also be among the columns")
-        _require_number(selection, "the label", None if self._has_classes else y)
-        _require_number(selection, "sample_weight", sample_weight)
-        _require_number(selection, "offset", offset)
-        rows = {"weight": call.column("weight", sample_weight), "offset": call.column("offset", offset)}
+        call.require_number("the label", None if self._has_classes else y)
+        call.require_number("offset", offset)
+        rows = {"weight": call.weight(sample_weight), "offset": call.column("offset", offset)}
         rows |= call.label(y, self._has_classes)
         label = selection.variable(y)
         args |= self._class_weights(label.classes)
+        shift = None if offset is None else selection.variable(offset)
+        return Fit(call, label, variables, columns is not None, shift, rows, args)
 
-        to_prepare = {**rows, "classes": self._has_classes}
+    def _prepare_and_solve(self, fit: Fit, procedure: str, more: Mapping[str, Any]) -> tuple[Result, Prepared]:
+        """In one job."""
+        rows = {**fit.rows, **more, "classes": self._has_classes, "columns": fit.call.columns(fit.variables)}
+        result = self._solve(fit.call, procedure, rows | self._preparation(fit.variables), fit.args, pairs_are_common=True)
+        return result, self._prepared(fit.call, fit.variables, fit.chosen, result)
+
+    def _fit(self, models: Sequence["LinearModel"], fit: Fit, folds: str | None = None) -> None:
+        """The `models` are unfitted, and have this one's parameters. With `folds`, each is fitted without one of those."""
+        selection, label, variables = fit.call.selection, fit.label, fit.variables
         if folds is None:
-            prepared = self._prepare(call, variables, columns is not None, to_prepare)
-            result = self._solve(call, rows | prepared.args, args, prepared.pairs_are_common)
+            prepared = self._prepare(fit.call, variables, fit.chosen, {**fit.rows, "classes": self._has_classes})
+            result = self._solve(fit.call, "glm", fit.rows | prepared.args, fit.args, prepared.pairs_are_common)
         else:
-            to_prepare |= {"folds": folds, "columns": call.columns(variables), **self._preparation(variables)}
-            result = self._solve(call, to_prepare, args, pairs_are_common=True)
-            prepared = self._prepared(call, variables, columns is not None, result)
+            result, prepared = self._prepare_and_solve(fit, "crossfit", {"folds": folds})
         last = 0
         for member, (model, encoders, count) in enumerate(zip(models, prepared.encoders, prepared.rows, strict=True)):
-            model._offsets = [] if offset is None else [Numeric(selection.variable(offset), math.nan)]
+            model._offsets = [] if fit.offset is None else [Numeric(fit.offset, math.nan)]
             model._keep_fit(selection, result, encoders, count)
             first, last = last, last + len(model.feature_names_) + 1
             model._keep_coefficients(result["coefficients"][first:last], member)
@@ -140,27 +149,51 @@ class LinearModel(Estimator):
             raise ValueError("points are proportional to the log of the odds, so a scorecard needs the logit link")
         return Scorecard.of(copy.copy(self), points, odds, pdo, good)
 
-    @restarting
-    def validate(self, X: str, y: str, *, where: str | None = None, bins: Bins = 10) -> Any:
-        """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`. Rows are not weighted."""
+    def to_sql(
+        self,
+        table: str | Sequence[str],
+        *,
+        dialect: str = "duckdb",
+        keep: str | Sequence[str] = (),
+        names: Mapping[str, str] | None = None,
+    ) -> str:
+        """A query for each raw row's linear predictor, `score`, and for its mean or its event's probability, `prediction`.
+
+        `table` is a name, or its parts such as ("risk", "applicants"). `dialect` is "duckdb" or "sqlite". `keep` lists
+        columns to pass through, such as a key. `names` has the table's name for each column that it calls otherwise.
+        """
         self._require_fit()
-        return self._validate(self._call(X, where), y, bins)
+        query = Query(self, table, dialect, names or {})
+        score = query.total(np.ravel(self.intercept_)[0], [query.part(*own) for own in self._slopes()])
+        prediction = query.arithmetic(MEANS[self._link].format(score), [score])
+        return query.text({"score": score, "prediction": prediction}, keep)
 
     @restarting
-    def score(self, X: str, y: str, *, where: str | None = None) -> float:
+    def validate(
+        self, X: str, y: str, *, where: str | None = None, bins: Bins = 10, sample_weight: str | None = None
+    ) -> Any:
+        """A `Validation` for a label of two classes, and otherwise a `RegressionValidation`."""
+        self._require_fit()
+        return self._validate(self._call(X, where), y, sample_weight, bins)
+
+    @restarting
+    def score(self, X: str, y: str, *, where: str | None = None, sample_weight: str | None = None) -> float:
         """At the sites: the share of labels that the likelier class gets right, or otherwise R squared."""
         self._require_fit()
         call = self._call(X, where)
         if not self._has_classes:
-            return float(self._validate(call, y).r2)
-        return float(self._measure(call, y, {"measure": "accuracy"}, self.tolerance)["right"].item())
+            return float(self._validate(call, y, sample_weight).r2)
+        args = {"measure": "accuracy", "weight": call.weight(sample_weight)}
+        return float(self._measure(call, y, args, self.tolerance)["right"].item())
 
     @restarting
-    def log_likelihood(self, X: str, y: str, *, where: str | None = None) -> float:
-        """Of a label of two classes, for AIC or a likelihood-ratio test. Rows are not weighted."""
+    def log_likelihood(self, X: str, y: str, *, where: str | None = None, sample_weight: str | None = None) -> float:
+        """Of a label of two classes, for AIC or a likelihood-ratio test."""
         self._require_classes("log_likelihood")
         self._require_fit()
-        return -float(unpacked(self._measure(self._call(X, where), y, {"measure": "likelihood"})["losses 0"]).item())
+        call = self._call(X, where)
+        result = self._measure(call, y, {"measure": "likelihood", "weight": call.weight(sample_weight)})
+        return -float(unpacked(result["losses 0"]).item())
 
     @restarting
     def psi(
@@ -250,18 +283,19 @@ class LinearModel(Estimator):
     def _finish_fit(self) -> None:
         """For what a kind of model keeps beside the coefficients."""
 
-    def _solve(self, call: Call, rows: Mapping[str, Any], args: Arguments, pairs_are_common: bool) -> Result:
+    def _solve(
+        self, call: Call, procedure: str, rows: Mapping[str, Any], args: Arguments, pairs_are_common: bool
+    ) -> Result:
         """A Hessian has a cell for each pair of features, which may rest on a few rows where no cell of a gradient does."""
         if pairs_are_common:
             with suppress(errors.TooFewRows):
-                return self._solve_with_hessian(call, rows, args)
-        return self._run_glm(call, rows, {**args, "hessian": False})
+                return self._solve_with_hessian(call, procedure, rows, args)
+        return self._run_glm(call, procedure, rows, {**args, "hessian": False})
 
-    def _solve_with_hessian(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
-        return self._run_glm(call, rows, args)
+    def _solve_with_hessian(self, call: Call, procedure: str, rows: Mapping[str, Any], args: Arguments) -> Result:
+        return self._run_glm(call, procedure, rows, args)
 
-    def _run_glm(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
-        procedure = "crossfit" if "folds" in rows else "glm"
+    def _run_glm(self, call: Call, procedure: str, rows: Mapping[str, Any], args: Arguments) -> Result:
         try:
             return call.run(procedure, {**rows, **args, "tolerance": self.tolerance}, self.tolerance)
         except errors.ScriptError as error:
@@ -280,6 +314,13 @@ class LinearModel(Estimator):
         claimed = self.result_.estimated_error
         claimed["coefficients"] = max(claimed["coefficients"], float(printed.get("error left", 0)))
 
+    def _slopes(self, factor: float = 1.0) -> list[tuple[Encoder, Matrix]]:
+        """What one unit of each of an encoder's features adds to the score, times the factor."""
+        encoders = self._encoders + self._offsets
+        slopes = factor * np.append(self.coef_, np.ones(len(self._offsets)))
+        ends = np.cumsum([len(encoder.features) for encoder in encoders])
+        return list(zip(encoders, np.split(slopes, ends[:-1]), strict=True))
+
     def _scores(self, selection: Selection) -> str:
         blocks, slopes, start = [], [], 0
         for encoder in self._encoders:
@@ -290,13 +331,14 @@ class LinearModel(Estimator):
         combined = _dml.combination(selection.define(_dml.cbind(blocks)), slopes, term_by_term=self.across_sites_)
         return selection.define(" + ".join([combined, *shifts]))
 
-    def _validate(self, call: Call, y: str, bins: Bins = 10) -> Any:
-        return validation.judged(self._measure(call, y, bin_arguments(bins) if self._has_classes else {}), 0, y, bins)
+    def _validate(self, call: Call, y: str, sample_weight: str | None, bins: Bins = 10) -> Any:
+        args = {"weight": call.weight(sample_weight), **(bin_arguments(bins) if self._has_classes else {})}
+        return validation.judged(self._measure(call, y, args), 0, y, bins)
 
     def _measure(self, call: Call, y: str, args: Mapping[str, Any], tolerance: float | None = None) -> Result:
         self._require_same_event(call.selection, y)
         if not self._has_classes and args.get("measure") != "none":
-            _require_number(call.selection, "the label", y)
+            call.require_number("the label", y)
         label = call.label(y, self._has_classes) | {"classes": self._has_classes}
         return self._run_on_scores(call, "validate", {**label, **args}, tolerance)
 
@@ -322,8 +364,3 @@ class LinearModel(Estimator):
     def _require_classes(self, method: str) -> None:
         if not self._has_classes:
             raise ValueError(f"{method} needs a model of a label with two classes, which {self!r} is not")
-
-
-def _require_number(selection: Selection, argument: str, name: str | None) -> None:
-    if name is not None and selection.variable(name).kind == "text":
-        raise ValueError(f"{argument} must be a number, and '{name}' is text")

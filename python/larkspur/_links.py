@@ -9,6 +9,8 @@ import numpy as np
 from . import _dml
 from ._labels import Matrix
 
+NORMAL_NODES = (np.arange(13) / 2 + 0.25) ** 2
+
 
 class Link(NamedTuple):
     dml: Callable[[str], str]
@@ -34,8 +36,7 @@ def _normal_dml(s: str) -> str:
 
 
 def _series_dml(s: str) -> str:
-    nodes = (np.arange(13) / 2 + 0.25) ** 2
-    return f'(1 / outer({s} ^ 2 / 2, {_dml.row(nodes)}, "+")) %*% t({_dml.row(np.exp(-nodes))})'
+    return f'(1 / outer({s} ^ 2 / 2, {_dml.row(NORMAL_NODES)}, "+")) %*% t({_dml.row(np.exp(-NORMAL_NODES))})'
 
 
 # In the order of `linkNames` in features.dml.

@@ -40,20 +40,20 @@ class Ridge(LinearModel):
         _arguments.not_negative("alpha", self.alpha)
         return {"family": "gaussian", "link": "identity", "power": 0, "alpha": float(self.alpha), "sandwich": True}
 
-    def _solve_with_hessian(self, call: Call, rows: Mapping[str, Any], args: Arguments) -> Result:
+    def _solve_with_hessian(self, call: Call, procedure: str, rows: Mapping[str, Any], args: Arguments) -> Result:
         """ridge.dml needs only X'X, which jobs share and which partners can build by masked exchange.
 
         Only glm.dml settles columns that are constant, or that depend on each other.
         """
-        if rows["weight"] or rows["offset"]:
-            return self._run_glm(call, rows, args)
+        if rows["weight"] or rows["offset"] or procedure == "select":
+            return self._run_glm(call, procedure, rows, args)
         try:
-            if "folds" in rows:
+            if procedure == "crossfit":
                 return call.run("crossfit", {**rows, "alpha": float(self.alpha), "ridge": True}, self.tolerance)
             return call.run("ridge", {**rows, "alpha": float(self.alpha)}, self.tolerance)
         except errors.NumericallyUnstable as unstable:
             try:
-                return self._run_glm(call, rows, args)
+                return self._run_glm(call, procedure, rows, args)
             except errors.CrossSiteRows:
                 raise unstable from None
 

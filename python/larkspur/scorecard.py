@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -11,8 +11,9 @@ import numpy as np
 from . import _arguments
 from ._bins import MISSING, Bin, edge_text
 from ._coding import OTHER
-from ._encoders import Binned, Encoder, Numeric
+from ._encoders import Binned, Encoder, Numeric, contribution
 from ._labels import Matrix, table
+from ._sql import Query
 
 if TYPE_CHECKING:
     from ._linear_model import LinearModel
@@ -67,7 +68,7 @@ class Scorecard:
 
     def breakdown(self, X: Any) -> Any:
         """The points that each row earns from each column. The lowest are the reasons for a refusal of credit."""
-        encoders, slopes = zip(*_slopes(self._model, self._factor))
+        encoders, slopes = zip(*self._model._slopes(self._factor))
         features = self._model._transformed(X, list(encoders))
         blocks = np.split(features, np.cumsum([len(own) for own in slopes])[:-1], axis=1)
         columns: dict[str, Matrix] = {}
@@ -75,6 +76,23 @@ class Scorecard:
             earned = np.round(block @ own) if self._whole else block @ own
             columns[encoder.variable.name] = columns.get(encoder.variable.name, 0) + earned
         return table(columns, X.index if hasattr(X, "iloc") else range(len(features)))
+
+    def to_sql(
+        self,
+        table: str | Sequence[str],
+        *,
+        dialect: str = "duckdb",
+        keep: str | Sequence[str] = (),
+        names: Mapping[str, str] | None = None,
+    ) -> str:
+        """A query for each row's `score`, and for its `breakdown` as `<column> points`. See the model's `to_sql`."""
+        query = Query(self._model, table, dialect, names or {})
+        earned: dict[str, str] = {}
+        for encoder, slopes in self._model._slopes(self._factor):
+            part, name = query.part(encoder, slopes), f"{encoder.variable.name} points"
+            part = query.rounded(part) if self._whole else part
+            earned[name] = query.total(0, [earned[name], part]) if name in earned else part
+        return query.text({"score": query.total(self.base, list(earned.values())), **earned}, keep)
 
     def __repr__(self) -> str:
         """Every line, and enough digits to score by."""
@@ -84,16 +102,9 @@ class Scorecard:
         return f"{lines}\nbase points {self.base:.10g}"
 
 
-def _slopes(model: "LinearModel", factor: float) -> list[tuple[Encoder, Matrix]]:
-    """The points for one unit of each of an encoder's features."""
-    encoders = model._encoders + model._offsets
-    slopes = factor * np.append(model.coef_, np.ones(len(model._offsets)))
-    return list(zip(encoders, np.split(slopes, np.cumsum([len(encoder.features) for encoder in encoders])[:-1])))
-
-
 def _table(model: "LinearModel", factor: float, whole: bool) -> Any:
     rows = []
-    for encoder, slopes in _slopes(model, factor):
+    for encoder, slopes in model._slopes(factor):
         lines_of = _lines_of_bins if isinstance(encoder, Binned) else _lines_of_numbers
         for line in lines_of(encoder, slopes, scores_missing=not model._needs_every_cell(encoder)):
             points = round(line.points) if whole and not line.per_unit else line.points
@@ -113,7 +124,7 @@ def _lines_of_numbers(encoder: Numeric, slopes: Matrix, scores_missing: bool) ->
     if math.isfinite(upper):
         yield _Line(f"if above {edge_text(upper, kind)}", slopes[0] * upper, upper, math.inf)
     if scores_missing:
-        yield _Line("if missing", missing := _points(encoder, slopes, math.nan))
+        yield _Line("if missing", missing := contribution(encoder, slopes, math.nan))
         if _infinite_is_missing(encoder):
             yield _Line("if infinite", missing)
 
@@ -129,14 +140,10 @@ def _lines_of_bins(encoder: Binned, slopes: Matrix, scores_missing: bool) -> Ite
         if not any(part.missing for part in encoder.bins):
             yield _Line(MISSING, 0)
         if _infinite_is_missing(encoder):
-            yield _Line(INFINITE, _points(encoder, slopes, math.nan))
+            yield _Line(INFINITE, contribution(encoder, slopes, math.nan))
     if kind == "text":
         other = next((code for code, level in levels.items() if level == OTHER), 0)
-        yield _Line(ANY_OTHER, _points(encoder, slopes, other))
-
-
-def _points(encoder: Encoder, slopes: Matrix, value: float) -> float:
-    return float((encoder.transform(np.array([value])) @ slopes)[0])
+        yield _Line(ANY_OTHER, contribution(encoder, slopes, other))
 
 
 def _infinite_is_missing(encoder: Encoder) -> bool:

@@ -2,15 +2,16 @@
 
 import math
 from dataclasses import dataclass
+from statistics import NormalDist
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _ranking, errors
+from . import _arguments, _ranking, errors
 from ._bins import Bin, Bins, bin_arguments, warn_if_moved
 from ._labels import table
 from ._library import Call, unpacked
-from ._ranking import Classed
+from ._ranking import UNKNOWN, Bands, Bounded
 from ._snapshot import Snapshot, restarting
 from .job import Result
 
@@ -23,6 +24,7 @@ class Validation:
     """The pooled rows' own AUC and KS lie within `auc_bounds` and `ks_bounds`, and within `resolution` of these.
 
     The tables, `log_loss` and `brier` are exact. The last two are NaN unless the score is a probability.
+    `auc_std_error` is DeLong's, and says how far the AUC of another sample of borrowers may be from this one.
     """
 
     rows: int
@@ -35,10 +37,19 @@ class Validation:
     brier: float
     calibration: Any
     roc: Any
+    auc_std_error: float
 
     @property
     def gini(self) -> float:
         return 2 * self.auc - 1
+
+    def auc_interval(self, confidence: float = 0.95) -> tuple[float, float]:
+        """A confidence interval for the AUC of the population. It is normal in the logit, and so stays from 0 to 1."""
+        _arguments.between("confidence", confidence, 1e-9, 1 - 1e-9)
+        slope = self.auc * (1 - self.auc)
+        reach = NormalDist().inv_cdf((1 + confidence) / 2) * self.auc_std_error / (slope or 1)
+        shrink = math.exp(-min(reach, 700))
+        return self.auc * shrink / (self.auc * shrink + (1 - self.auc)), self.auc / (self.auc + (1 - self.auc) * shrink)
 
     @property
     def resolution(self) -> float:
@@ -64,7 +75,14 @@ class RegressionValidation:
 
 @restarting
 def validate(
-    client: "Client", dataset: str, score: str, label: str, *, bins: Bins = 10, where: str | None = None
+    client: "Client",
+    dataset: str,
+    score: str,
+    label: str,
+    *,
+    bins: Bins = 10,
+    where: str | None = None,
+    sample_weight: str | None = None,
 ) -> Validation:
     """Validates a score that is already a column, such as a bureau's. A higher score should make the event likelier."""
     call = Call(Snapshot(client), dataset, where)
@@ -72,6 +90,8 @@ def validate(
     if variable.kind == "text":
         raise ValueError(f"'{score}' is text, and ranks nothing: ask for its weights of evidence")
     args = {"columns": call.columns([variable]), **bin_arguments(bins), **call.label(label)}
+    sides = {call.selection.sites(one) for one in (variable, call.selection.variable(label))}
+    args |= {"weight": call.weight(sample_weight), "across_sites": len(sides) > 1}
     found: Validation = judged(call.run("validate", args), 0, label, bins)
     return found
 
@@ -79,45 +99,51 @@ def validate(
 def judged(result: Result, part: int, label: str, bins: Bins = 10) -> Any:
     """What validate.dml found of the whole cohort, which is part 0, or of a fold. None if it could not judge that."""
     if f"errors {part}" in result:
-        rows, squares, variance, mae, observed, predicted = unpacked(result[f"errors {part}"])[0].tolist()
+        rows, squares, variance, mae, observed, predicted, _ = unpacked(result[f"errors {part}"])[0].tolist()
         r2 = 1 - squares / variance if variance else math.nan
         return RegressionValidation(round(rows), r2, math.sqrt(squares), mae, observed, predicted)
-    if f"bins {part}" not in result:
+    if f"counts {part}" not in result:
         return None
-    fine = Classed(*unpacked(result[f"bins {part}"]).T)
-    if len(fine.counts) == 1 and not fine.tied[0] and np.isnan(fine.ranks + fine.event_ranks)[0]:
-        raise errors.TooFewRows(
-            f"some lender has too few rows of each class of '{label}' to tell how the scores rank them",
-            "Widen `where`. `cross_validate` scores every row out of fold, and so has more rows than a test fold.",
-        )
-    rows, within = round(fine.counts.sum()), _ranking.concordance(fine)
+    rows, events, weighted, slack = unpacked(result[f"counts {part}"])[0].tolist()
+    smooth = unpacked(result[f"ranking {part}"])[0].tolist()
+    auc, ks = Bounded(*smooth[:3]).narrowed(UNKNOWN), Bounded(*smooth[3:6]).narrowed(UNKNOWN)
+    calibration = roc = None
+    if f"bins {part}" in result:
+        fine, kind = Bands(*unpacked(result[f"bins {part}"]).T), float if weighted else int
+        if len(fine.counts) == 1 and not fine.tied[0] and math.isnan(auc.value):
+            raise errors.TooFewRows(
+                f"some lender has too few rows of each class of '{label}' to tell how the scores rank them",
+                "Widen `where`. `cross_validate` scores every row out of fold, and so has more rows than a test fold.",
+            )
+        auc, ks = auc.narrowed(_ranking.auc(fine), slack), ks.narrowed(_ranking.ks(fine), slack)
+        calibration, roc = _calibration(fine, bins, kind), _roc(fine, kind)
     losses = result.get(f"losses {part}")
     loss, brier = [math.nan] * 2 if losses is None else unpacked(losses)[0].tolist()
-    auc, ks = _ranking.auc(fine, within), _ranking.ks(fine, within)
     return Validation(
-        rows=rows,
-        events=int(fine.events.sum()),
+        rows=round(rows),
+        events=round(events),
         auc=auc.value,
-        auc_bounds=auc.bounds,
+        auc_bounds=(auc.least, auc.most),
         ks=ks.value,
-        ks_bounds=ks.bounds,
-        log_loss=loss / rows,
-        brier=brier / rows,
-        calibration=_calibration(fine, bins),
-        roc=_roc(fine),
+        ks_bounds=(ks.least, ks.most),
+        log_loss=loss,
+        brier=brier,
+        calibration=calibration,
+        roc=roc,
+        auc_std_error=smooth[6],
     )
 
 
-def _calibration(fine: Classed, bins: Bins) -> Any:
+def _calibration(fine: Bands, bins: Bins, kind: type) -> Any:
     starts = np.flatnonzero(np.diff(fine.group, prepend=0))
-    counts, events, scores = (np.add.reduceat(cells, starts) for cells in (fine.counts, fine.events, fine.scores))
+    counts, events = (np.add.reduceat(cells, starts) for cells in (fine.counts, fine.events))
     lower, upper = fine.lower[starts], np.maximum.reduceat(fine.upper, starts)
     frame = {
         "lower": lower,
         "upper": upper,
-        "count": counts.astype(int),
-        "events": events.astype(int),
-        "predicted": scores / counts,
+        "count": counts.astype(kind),
+        "events": events.astype(kind),
+        "predicted": fine.scores[starts],
         "observed": events / counts,
         "lift": events / counts / (events.sum() / counts.sum()),
     }
@@ -126,9 +152,9 @@ def _calibration(fine: Classed, bins: Bins) -> Any:
     return table(frame, [band.label("number", {}) for band in bands])
 
 
-def _roc(fine: Classed) -> Any:
+def _roc(fine: Bands, kind: type) -> Any:
     """Each row counts the scores above its threshold."""
-    true, false = (np.cumsum([0, *cells[::-1]]).astype(int) for cells in (fine.events, fine.non_events))
+    true, false = (np.cumsum([0, *cells[::-1]]).astype(kind) for cells in (fine.events, fine.non_events))
     frame = {
         "threshold": [math.inf, *fine.lower[::-1]],
         "fpr": false / false[-1],

@@ -1,5 +1,6 @@
 package org.larkspur.kernels.ranges;
 
+import java.util.Set;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -8,6 +9,8 @@ import org.larkspur.algebra.UnaryOp;
 public final class CellRanges {
     /** Libraries differ by up to two last places. */
     private static final double LIBRARY = 0x1p-51;
+
+    private static final Set<BinaryOp> ORDERS = Set.of(BinaryOp.LESS, BinaryOp.LESS_OR_EQUAL, BinaryOp.GREATER, BinaryOp.GREATER_OR_EQUAL);
 
     private CellRanges() {}
 
@@ -56,7 +59,7 @@ public final class CellRanges {
     /** The result is one of the operands, the very object, if it is that value in every engine. */
     @SuppressWarnings("ReferenceEquality")
     public static RangedMatrix binary(BinaryOp function, RangedMatrix left, RangedMatrix right, Matrix result) {
-        if (left.isExact() && right.isExact() && function != BinaryOp.POWER) {
+        if ((left.isExact() && right.isExact() && function != BinaryOp.POWER) || isDecided(function, left, right, result)) {
             return RangedMatrix.exact(result);
         } else if (isKept(function, left, right, result)) {
             return left;
@@ -114,6 +117,21 @@ public final class CellRanges {
             }
         }
         return ranges.build();
+    }
+
+    /** Whether it orders cells of which no two ranges meet, as a score and the edges of its bins nearly always are. */
+    private static boolean isDecided(BinaryOp function, RangedMatrix left, RangedMatrix right, Matrix result) {
+        boolean decided = ORDERS.contains(function);
+        for (int row = 0; decided && row < result.rows(); row++) {
+            for (int col = 0; col < result.cols(); col++) {
+                int i = left.repeatedAt(row, col);
+                int j = right.repeatedAt(row, col);
+                decided &= left.full().high()[i] < right.full().low()[j]
+                        || left.full().low()[i] > right.full().high()[j]
+                        || left.full().get(i).isNaN();
+            }
+        }
+        return decided;
     }
 
     private static boolean powerRounds(Range base, Range exponent, double result) {

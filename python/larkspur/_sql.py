@@ -1,0 +1,257 @@
+"""A fitted model as one SQL query, for DuckDB or SQLite.
+
+The query reads each raw column as a number or as a level's name, works out the derived columns, and scores. NULL stands
+for a missing cell throughout, and no step may leave a NaN: SQLite has none, and DuckDB sorts it above every number.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from . import _arguments
+from ._coding import BLANKS, MISSING_CELLS, MISSING_NUMBERS, OTHER, TRUTH
+from ._encoders import Binned, Encoder, Numeric, contribution
+from ._expressions import Term
+from ._labels import Matrix
+from ._links import NORMAL_NODES
+from .catalog import Column
+
+if TYPE_CHECKING:
+    from ._linear_model import LinearModel
+
+INF = "9e999"
+
+# Days since 1970, of a date or its text.
+DAYS = {
+    "duckdb": "epoch_us(CAST({} AS TIMESTAMP)) / 864e8",
+    "sqlite": "round((julianday({}) - 2440587.5) * 864e5) / 864e5",
+}
+
+# DuckDB raises an error outside a function's domain, and SQLite gives NULL for a division by zero.
+QUOTIENT = f"CASE WHEN {{1}} = 0 THEN nullif({{0}}, 0) * {INF} ELSE {{0}} / {{1}} END"
+ARITHMETIC = {
+    "Add": "{0} + {1}",
+    "Sub": "{0} - {1}",
+    "Mult": "{0} * {1}",
+    "Div": QUOTIENT,
+    "FloorDiv": f"floor({QUOTIENT})",
+    "Mod": "{0} - floor({0} / nullif({1}, 0)) * {1}",
+    "Pow": f"CASE WHEN {{1}} = 0 THEN 1e0 WHEN abs({{0}}) <> 1 OR abs({{1}}) < {INF} THEN pow({{0}}, {{1}}) END",
+    "USub": "-{0}",
+    "abs": "abs({0})",
+    "exp": "exp({0})",
+    "log": f"CASE WHEN {{0}} > 0 THEN ln({{0}}) WHEN {{0}} = 0 THEN -{INF} END",
+    "sqrt": "CASE WHEN {0} >= 0 THEN sqrt({0}) END",
+    "floor": "floor({0})",
+    "min": "CASE WHEN {0} <= {1} THEN {0} WHEN {0} > {1} THEN {1} END",
+    "max": "CASE WHEN {0} >= {1} THEN {0} WHEN {0} < {1} THEN {1} END",
+    "fillna": "coalesce({0}, {1})",
+    "Finite": f"CASE WHEN abs({{0}}) < {INF} THEN {{0}} END",
+}
+TESTS = {
+    "Lt": "{0} < {1}",
+    "LtE": "{0} <= {1}",
+    "Gt": "{0} > {1}",
+    "GtE": "{0} >= {1}",
+    "Eq": "{0} = {1}",
+    "NotEq": "coalesce({0} <> {1}, TRUE)",
+    "And": "{0} <> 0 AND {1} <> 0",
+    "Or": "{0} <> 0 OR {1} <> 0",
+    "Not": "{0} = 0",
+    "IsTrue": "{0} <> 0",
+    "IsFalse": "{0} = 0",
+    "isna": "{0} IS NULL",
+    "notna": "{0} IS NOT NULL",
+}
+
+# Each link's mean. `_normal_dml` has the probit's series.
+SERIES = " + ".join(f"exp(-{node}e0) / ({{0}} * {{0}} / 2 + {node}e0)" for node in NORMAL_NODES)
+MEANS = {
+    "identity": "{0}",
+    "log": "exp({0})",
+    "inverse": QUOTIENT.format("1e0", "{0}"),
+    "sqrt": "{0} * {0}",
+    "logit": "1 / (1 + exp(-{0}))",
+    "probit": "CASE WHEN {0} < -38 THEN 0e0 WHEN {0} > 8.5 THEN 1e0 ELSE"
+    " CASE WHEN {0} > -sqrt(8) * pi() THEN 1 / (1 + exp(-sqrt(8) * pi() * {0})) ELSE 0e0 END"
+    f" - {{0}} * exp(-{{0}} * {{0}} / 2) * ({SERIES}) / (sqrt(8) * pi()) END",
+    "cloglog": "tanh(exp({0}) / 2) * (1 + exp(-exp({0})))",
+}
+
+
+class Query:
+    """Collects named values. Each is computed once, in the first stage after those that it uses."""
+
+    def __init__(self, model: "LinearModel", table: str | Sequence[str], dialect: str, names: Mapping[str, str]) -> None:
+        _arguments.one_of("dialect", dialect, DAYS)
+        inputs = [column.name for column in model._inputs()]
+        for name in names:
+            _arguments.one_of("a column in names", name, inputs)
+        self._names = {name: names.get(name, name) for name in inputs}
+        folded = [name.lower() for name in self._names.values()]
+        if alike := [name for name in self._names.values() if folded.count(name.lower()) > 1]:
+            raise ValueError(f"SQL cannot tell the columns {alike} apart: give their names in the table as `names`")
+        self._model = model
+        self._table = ".".join(map(_quoted, [table] if isinstance(table, str) else table))
+        self._dialect = dialect
+        self._defined: dict[str, str] = {}
+        self._stages: dict[str, int] = {}
+
+    def define(self, sql: str, uses: Iterable[str] = ()) -> str:
+        name = self._defined.setdefault(sql, f"larkspur_{len(self._defined) + 1}")
+        self._stages[name] = 1 + max((self._stages.get(used, 0) for used in uses), default=0)
+        return name
+
+    def part(self, encoder: Encoder, slopes: Matrix) -> str:
+        """What one column adds to the score. It is NULL where the model would refuse the row."""
+        x = self._value(encoder.variable.term)
+        missing = math.nan if self._model._needs_every_cell(encoder) else contribution(encoder, slopes, math.nan)
+        cases, otherwise = _of_bins(encoder, slopes, x) if isinstance(encoder, Binned) else _of_number(encoder, slopes, x)
+        lines = [f"WHEN {test} THEN {number(value)}" for test, value in [(f"{x} IS NULL", missing), *cases]]
+        return self.arithmetic("\n      ".join(["CASE", *lines, f"ELSE {otherwise} END"]), [x])
+
+    def total(self, base: float, parts: Sequence[str]) -> str:
+        return self.arithmetic(_sum([number(base), *parts]), parts)
+
+    def rounded(self, x: str) -> str:
+        """A half goes to the even number, as in NumPy."""
+        return self.define(f"CASE WHEN {x} - floor({x}) = 0.5 THEN 2 * round({x} / 2) ELSE round({x}) END", [x])
+
+    def arithmetic(self, sql: str, uses: Iterable[str]) -> str:
+        return self.define(f"nullif({sql}, 'NaN'::DOUBLE)" if self._dialect == "duckdb" else sql, uses)
+
+    def text(self, results: Mapping[str, str], keep: str | Sequence[str]) -> str:
+        kept = [keep] if isinstance(keep, str) else list(keep)
+        if taken := [name for name in kept if name.lower() in map(str.lower, results)]:
+            raise ValueError(f"'{taken[0]}' cannot be kept, since a result has that name")
+        stages, source = [], f"{self._table} AS raw"
+        carried = [f"raw.{_quoted(name)} AS {_quoted(name)}" for name in kept]
+        # Without an OFFSET, SQLite would copy each value's formula to every place that uses it.
+        fence = " LIMIT -1 OFFSET 0" * (self._dialect == "sqlite")
+        for stage in range(1, max(self._stages.values()) + 1):
+            own = [f"{sql} AS {name}" for sql, name in self._defined.items() if self._stages[name] == stage]
+            listed = ",\n    ".join(carried + own)
+            stages.append(f"larkspur_stage_{stage} AS (\n  SELECT\n    {listed}\n  FROM {source}{fence})")
+            carried, source = ["*"], f"larkspur_stage_{stage}"
+        chosen = [*map(_quoted, kept), *(f"{value} AS {_quoted(name)}" for name, value in results.items())]
+        return "WITH " + ",\n".join(stages) + f"\nSELECT {', '.join(chosen)}\nFROM {source}"
+
+    def _value(self, term: Term) -> str:
+        match term.operator, term.operands:
+            case "column", (column,):
+                return self._column(column)
+            case "constant", (value,):
+                return number(value)
+            case "fold", _:
+                raise ValueError("only the sites know which fold a row is in")
+        operands = term._operands(self._value, _level)
+        if term.operator in TESTS:
+            return self.define(f"CASE WHEN {TESTS[term.operator].format(*operands)} THEN 1e0 ELSE 0e0 END", operands)
+        return self.arithmetic(ARITHMETIC[term.operator].format(*operands), operands)
+
+    def _column(self, column: Column) -> str:
+        """Reads a cell as `_coding` does. A name that is not qualified and is no column would be text to SQLite."""
+        raw = f"raw.{_quoted(self._names[column.name])}"
+        text = self.define(f"trim(CAST({raw} AS TEXT), {self._blanks()})")
+        gap = _among(f"lower({text})", MISSING_CELLS)
+        if column.kind == "text":
+            typed = self.define(f"typeof({raw}) NOT IN ('text', 'VARCHAR')")
+            return self.define(_known_level(column, text, gap, typed), [text])
+        gap += f" OR {_among(text, MISSING_NUMBERS)}"
+        if column.kind == "boolean":
+            words = {value: [word for word in TRUTH if TRUTH[word] == value] + [str(value)] for value in (0.0, 1.0)}
+            cases = " ".join(f"WHEN {_among(f'lower({text})', words[value])} THEN {number(value)}" for value in words)
+            return self.define(f"CASE {cases} END", [text])
+        if column.kind == "date":
+            value = DAYS[self._dialect].format(f"replace({text}, '/', '-')")
+        else:
+            cell = self.define(raw)
+            value = f"CAST({cell} AS DOUBLE)"
+            if self._dialect == "sqlite":
+                # Its cast takes any text for a number, such as 1,200 for 1. The comparison holds only for a true one.
+                value = f"CASE WHEN {value} = {cell} OR CAST({text} AS DOUBLE) = {text} THEN {value} END"
+        endless = " ".join(
+            f"WHEN {_among(f'lower({text})', [sign + word for sign in signs for word in ('inf', 'infinity')])} THEN {end}"
+            for signs, end in ((["", "+"], INF), (["-"], f"-{INF}"))
+        )
+        return self.arithmetic(f"CASE WHEN {gap} THEN NULL\n      {endless}\n      ELSE {value} END", [text])
+
+    def _blanks(self) -> str:
+        if self._dialect == "sqlite":
+            return f"char({', '.join(str(ord(blank)) for blank in BLANKS)})"
+        return f"decode(unhex('{BLANKS.encode().hex()}'))"
+
+
+def number(value: float) -> str:
+    """With an exponent, without which it would be a decimal or a whole number."""
+    if math.isnan(value):
+        return "CAST(NULL AS DOUBLE)"
+    digits = INF if math.isinf(value) else repr(abs(float(value)))
+    digits += "e0" * ("e" not in digits)
+    return f"(-{digits})" if value < 0 else digits
+
+
+def _known_level(column: Column, text: str, gap: str, typed: str) -> str:
+    """The empty text stands for a level that the model never saw.
+
+    A cell that is `typed`, and so no text, may be the number 501 for the level 00501, or a flag for the level True.
+    """
+    levels = [level.strip(BLANKS) for level in column.levels]
+    lines = [f"WHEN {_among(text, levels)} THEN {text}", f"WHEN {text} IS NULL OR {gap} THEN NULL"]
+    read_as: dict[tuple[str, ...], list[str]] = {}
+    for level in filter(_spellings, levels):
+        read_as.setdefault(_spellings(level), []).append(level)
+        lines.append(f"WHEN {text} = {_string(level + '.0')} THEN {_string(level)}")
+    for spellings, (level, *others) in read_as.items():
+        lines.insert(0, f"WHEN {typed} AND {_among(text, spellings)} THEN {'NULL' if others else _string(level)}")
+    return "\n      ".join(["CASE", *lines, f"ELSE {_string(OTHER if OTHER in levels else '')} END"])
+
+
+def _spellings(level: str) -> tuple[str, ...]:
+    """The texts of the flag or the number for which a level may have been taken."""
+    if level.lower() in ("false", "true"):
+        return level.lower(), f"{TRUTH[level.lower()]:.0f}"
+    try:
+        return repr(float(level)), repr(float(level)).removesuffix(".0")
+    except ValueError:
+        return ()
+
+
+def _of_bins(encoder: Binned, slopes: Matrix, x: str) -> tuple[list[tuple[str, float]], str]:
+    cases, variable = [], encoder.variable
+    for part, value in zip(encoder.bins, encoder.loadings @ slopes, strict=True):
+        if part.is_interval:
+            above = f"{x} > {number(part.lower)} AND " * (part.lower > -math.inf)
+            cases.append((f"{above}{x} <= {number(part.upper)}", value))
+        elif part.codes:
+            held = [_level(variable.levels[code]) if variable.kind == "text" else number(code) for code in part.codes]
+            cases.append((f"{x} IN ({', '.join(held)})", value))
+    return cases, "0e0"
+
+
+def _of_number(encoder: Numeric, slopes: Matrix, x: str) -> tuple[list[tuple[str, float]], str]:
+    limits = [(sign, limit) for sign, limit in (("<", encoder.lower), (">", encoder.upper)) if math.isfinite(limit)]
+    clipped = [(f"{x} {sign} {number(limit)}", contribution(encoder, slopes, limit)) for sign, limit in limits]
+    return clipped, f"{number(slopes[0])} * {x}"
+
+
+def _sum(terms: Sequence[str]) -> str:
+    """In groups, since both engines limit how deeply an expression nests."""
+    groups = [" + ".join(terms[start : start + 50]) for start in range(0, len(terms), 50)]
+    return groups[0] if len(groups) == 1 else _sum([f"({group})" for group in groups])
+
+
+def _among(sql: str, texts: Iterable[str]) -> str:
+    return f"{sql} IN ({', '.join(map(_string, sorted(texts)))})"
+
+
+def _level(level: str) -> str:
+    return _string(level.strip(BLANKS))
+
+
+def _string(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
