@@ -18,11 +18,15 @@ PACKAGES = {"credit_data": "modeldata", "lending_club": "modeldata", "HMDA": "AE
 PERCENT = [24, 16, 12, 9, 8, 6, 5, 5, 4, 3, 3, 2, 2, 1]
 
 
-def resampled(name: str, rows: int, seed: int = 1) -> pd.DataFrame:
+def original(name: str) -> pd.DataFrame:
     export = f'data({name}, package = "{PACKAGES[name]}"); write.csv({name}, stdout(), row.names = FALSE)'
     text = subprocess.run(["Rscript", "-e", export], check=True, stdout=subprocess.PIPE, text=True).stdout
-    original = pd.read_csv(io.StringIO(text))
-    return original.iloc[np.random.default_rng(seed).integers(len(original), size=rows)].reset_index(drop=True)
+    return pd.read_csv(io.StringIO(text))
+
+
+def resampled(name: str, rows: int, seed: int = 1) -> pd.DataFrame:
+    frame = original(name)
+    return frame.iloc[np.random.default_rng(seed).integers(len(frame), size=rows)].reset_index(drop=True)
 
 
 def deal(frame: pd.DataFrame, name: str, folder: Path, percent=PERCENT) -> np.ndarray:

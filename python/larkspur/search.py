@@ -10,6 +10,7 @@ import numpy as np
 from . import _arguments, _dml
 from ._labels import table
 from ._linear_model import Fit, LinearModel
+from ._preparation import DEFAULT_BINS
 from ._selection import Columns
 from ._snapshot import restarting
 from .model_selection import folds_of, unfitted
@@ -148,7 +149,15 @@ class SequentialFeatureSelector(_Search):
         self.steps_ = table(steps, range(1, len(chosen) + 1))
         self.feature_names_in_, self.support_ = names, chosen[-1] > 0
         self.n_features_to_select_ = int(self.support_.sum())
-        return model, list(self.get_feature_names_out())
+        kept = list(self.get_feature_names_out())
+        for option in ("encoding", "bins"):
+            if isinstance(given := getattr(model, option), Mapping):
+                setattr(model, option, {name: value for name, value in given.items() if name in kept})
+        encodings = {variable: model._encoding(variable) for variable in fit.variables if variable.name in kept}
+        model.monotonic = model.monotonic and "woe" in encodings.values()
+        if all(encoding == "auto" or variable.levels for variable, encoding in encodings.items()):
+            model.bins = DEFAULT_BINS
+        return model, kept
 
 
 def _loss_name(model: LinearModel) -> str:

@@ -12,10 +12,11 @@ from larkspur._coding import coded_columns
 from larkspur._selection import Selection
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.special import log_expit, log_ndtr
-from sklearn.metrics import roc_auc_score
+from sklearn.metrics import r2_score, roc_auc_score
 
 from ...harness.cluster import running_cluster
 from . import rough
+from .ranking import assert_ranks
 from .rough import LOANS
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -396,3 +397,26 @@ def test_winsorizing_a_cohort_that_cannot_be_divided_is_not_silently_left_out(cl
 def test_winsorizing_does_not_warn_where_it_clips_or_has_nothing_to_clip(client, columns, where):
     with warnings.catch_warnings(action="error", category=UserWarning):
         Ridge(client=client, winsorize=0.1).fit("loans", "ltv", columns, where=where)
+
+
+@pytest.mark.parametrize("score", ["x", "debt", "log_debt", "ratio", "high_code", "both_codes", "stray_income", "ltv", "heap"])
+def test_a_weighted_score_is_ranked_whatever_its_shape(client, score):
+    assert_ranks(client.validate("loans", score, "y", sample_weight="age"), LOANS.y, LOANS[score], LOANS.age)
+
+
+def test_every_measure_takes_weights_of_which_some_are_zero(client):
+    model, y, w = larkspur.LogisticRegression(client=client).fit("loans", "y", ["x", "home"]), LOANS.y, LOANS.debt
+    found, p = model.validate("loans", "y", sample_weight="debt"), model.predict_proba(LOANS)[:, 1]
+    assert_ranks(found, y, p, w)
+    assert found.brier == pytest.approx(np.average((y - p) ** 2, weights=w), rel=1e-9)
+    bands = [(p > band.lower) & (p <= band.upper) for band in found.calibration.itertuples()]
+    expected = [(w[rows].sum(), *np.average([p[rows], y[rows]], axis=1, weights=w[rows])) for rows in bands]
+    assert len(bands) > 3
+    assert_allclose(found.calibration[["count", "predicted", "observed"]], expected, rtol=1e-9)
+    assert model.score("loans", "y", sample_weight="debt") == pytest.approx(np.average((p > 0.5) == y, weights=w))
+    assert model.log_likelihood("loans", "y", sample_weight="debt") == pytest.approx(w @ np.log(np.where(y, p, 1 - p)))
+    line = larkspur.Ridge(client=client).fit("loans", "y", ["x"])
+    r2 = r2_score(y, line.predict(LOANS), sample_weight=w)
+    assert line.validate("loans", "y", sample_weight="debt").r2 == pytest.approx(r2, rel=1e-9)
+    folded = larkspur.cross_validate(line, "loans", "y", ["x"], cv=2, score_weight="debt")
+    assert folded.pooled.mean_observed == pytest.approx(np.average(y, weights=w), rel=1e-9)
