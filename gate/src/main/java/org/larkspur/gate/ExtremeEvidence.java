@@ -12,12 +12,21 @@ public final class ExtremeEvidence {
 
     /** Adds {@code count} cells that lie {@code stride} apart. */
     public void add(double[] cells, int from, int stride, int count) {
+        long bits = Double.doubleToRawLongBits(best + 0.0);
+        long rows = 0;
         for (int i = 0; i < count; i++) {
-            double candidate = sign * cells[from + i * stride];
-            if (!(candidate < best)) {
+            double candidate = sign * cells[from + i * stride] + 0.0;
+            if (candidate <= best) {
+                // Adds one if they are equal. A probe's zeros and ones would defeat a branch.
+                rows += Long.numberOfLeadingZeros(bits ^ Double.doubleToRawLongBits(candidate)) / Long.SIZE;
+            } else {
+                sharing += rows;
+                rows = 0;
                 add(candidate, 1);
+                bits = Double.doubleToRawLongBits(best + 0.0);
             }
         }
+        sharing += rows;
     }
 
     /** Adds what was counted on other rows. */

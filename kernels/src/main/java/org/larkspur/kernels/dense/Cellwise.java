@@ -46,6 +46,21 @@ public final class Cellwise {
                     result[i] = x[i] / y[i];
                 }
             }
+            case LESS_OR_EQUAL -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] <= y[i] ? 1 : 0;
+                }
+            }
+            case GREATER -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] > y[i] ? 1 : 0;
+                }
+            }
+            case AND -> {
+                for (int i = 0; i < result.length; i++) {
+                    result[i] = x[i] != 0 && y[i] != 0 ? 1 : 0;
+                }
+            }
             default -> Arrays.setAll(result, i -> function.apply(x[i], y[i]));
         }
         return new Matrix(rows, cols, result);
@@ -75,7 +90,15 @@ public final class Cellwise {
         } else if (input.values().length == 1) {
             return Matrix.filled(rows, cols, input.get(0, 0));
         }
-        return tabulate(rows, cols, (row, col) -> input.get(input.rows() == 1 ? 0 : row, input.cols() == 1 ? 0 : col));
+        double[] cells = new double[Math.multiplyExact(rows, cols)];
+        for (int row = 0; row < rows; row++) {
+            if (input.cols() == 1) {
+                Arrays.fill(cells, row * cols, (row + 1) * cols, input.get(row, 0));
+            } else {
+                System.arraycopy(input.values(), 0, cells, row * cols, cols);
+            }
+        }
+        return new Matrix(rows, cols, cells);
     }
 
     /** Asks for the cells in row-major order. */
