@@ -3,6 +3,7 @@ package org.larkspur.site.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -32,7 +35,7 @@ class StoreMigrationTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void aSoundStoreNeedsNoSourceFileAndThenOutlastsItsStateDisk(int format) throws IOException {
         unpack(format);
         delete("source/.*|marks/.*\\.(csv|parquet)");
@@ -83,19 +86,23 @@ class StoreMigrationTest {
         open().close();
     }
 
-    /** A folder in the place of a draft stops the migration at that write, as a kill would. */
     @ParameterizedTest
-    @ValueSource(strings = {"archive/draft.rows", ".publications.json.draft", ".history.json.draft"})
+    @ValueSource(strings = {".publications.json.draft", ".history.json.draft"})
     void aMigrationThatWasStoppedGoesOn(String draft) throws IOException {
         unpack(3);
+        stopAt(draft);
+
+        assertServesBothVersions();
+    }
+
+    /** A folder in the place of a draft stops the migration at that write, as a kill would. */
+    private void stopAt(String draft) throws IOException {
         Path obstacle =
                 Files.createDirectories(root.resolve("marks").resolve(draft).resolve("obstacle"));
         assertThatThrownBy(this::open).isInstanceOf(IOException.class);
         Files.delete(obstacle);
         Files.delete(obstacle.getParent());
         Files.writeString(obstacle.getParent(), "half written");
-
-        assertServesBothVersions();
     }
 
     @ParameterizedTest
@@ -126,6 +133,105 @@ class StoreMigrationTest {
                     .containsExactly("home", "issued", "paid", "amount");
         }
         assertThat(SiteStore.tablesPublished(root.resolve("marks"))).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"state", "marks"})
+    void eitherCopyOfATableOfPlainRowsWillDo(String damaged) throws IOException {
+        unpack(4);
+        for (Path file : files(damaged + "/.*\\.table")) {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[7] ^= 1;
+            Files.write(file, bytes);
+        }
+        delete("source/.*");
+
+        assertServesBothVersions();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".publications.json.draft", ".history.json.draft"})
+    void aCompressionThatWasStoppedGoesOn(String draft) throws IOException {
+        unpack(4);
+        delete("source/.*");
+        stopAt(draft);
+
+        assertServesBothVersions();
+        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(5);
+    }
+
+    /** The store that this leaves has some tables of each format, as a kill between two of them would. */
+    @Test
+    void aTableOfPlainRowsThatComesBackFromABackupIsStillMigrated() throws IOException {
+        unpack(4);
+        delete("source/.*|state/.*");
+        Path lost = files("marks/.*\\.table").stream()
+                .filter(file -> RowMajorTable.at(file).orElseThrow().rows() == 200)
+                .findAny()
+                .orElseThrow();
+        Path backup = Files.move(lost, root.resolve("backup"));
+        assertThatThrownBy(this::open).hasMessageContaining("cannot be rebuilt");
+
+        Files.move(backup, lost);
+        assertServesBothVersions();
+    }
+
+    /** The first table is migrated by then, and the one that has the obstacle is written but not noted. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aMigrationThatWasStoppedBetweenTwoTablesGoesOn(int format) throws IOException {
+        unpack(format);
+        String oldest = JsonFile.read(root.resolve("marks/publications.json"), ObjectNode.class)
+                .at("/publications/0/parts")
+                .valueStream()
+                .filter(part -> part.at("/dataset/name").asText().equals("loans"))
+                .findAny()
+                .orElseThrow()
+                .at("/table/hex")
+                .asText();
+        stopAt("archive/." + oldest + ".migrated.draft");
+
+        assertServesBothVersions();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theSameRowsKeepAMigratedVersionsNameEvenAfterAnAppend(int format) throws IOException {
+        unpack(format);
+        Path same = Files.createDirectory(root.resolve("same"));
+        Path more = Files.createDirectory(root.resolve("more"));
+        List<String> homes =
+                Files.readAllLines(Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv")));
+        Files.write(more.resolve("homes.csv"), homes.subList(0, 61));
+        try (SiteStore store = open()) {
+            assertThat(store.publish(same)).isEqualTo(versions().getLast());
+            assertThat(store.append(more).version()).isNotIn(versions());
+            assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version())
+                    .isEqualTo(versions().getLast());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ruleSevenStillComparesWithATableThatHadOnlyItsFingerprintsLeft(boolean sound) throws IOException {
+        unpack(4);
+        for (Path table : files(".*\\.table")) {
+            if (RowMajorTable.at(table).orElseThrow().rows() == 1100) {
+                Files.delete(table);
+            }
+        }
+        for (Path seal : sound ? List.<Path>of() : files(".*\\.sum")) {
+            Files.writeString(seal, "1 17600\n");
+        }
+        Path next = Files.createDirectory(root.resolve("next"));
+        Files.write(
+                next.resolve("loans.csv"),
+                Files.readAllLines(root.resolve("source/loans.csv")).subList(0, 1100));
+        delete("source/.*");
+        try (SiteStore store = open()) {
+            assertThatThrownBy(() -> store.publish(next))
+                    .hasMessageContaining(sound ? "version in 1 rows" : "is lost or damaged");
+        }
     }
 
     @Test
