@@ -183,4 +183,5 @@ def test_an_ordinary_fit_on_such_columns_completes(client, encoding):
 
 def test_publishing_names_the_columns_that_the_owner_should_mend(cluster):
     said = cluster.command("publish", "north", cluster.folder.parent / "data" / "north").stdout
-    assert sorted(line.split(": ")[-1] for line in said.splitlines() if "Warning" in line) == ["arrears", "late", "months"]
+    named = sorted(line.split(": ")[-1] for line in said.splitlines() if "Warning" in line)
+    assert named == ["arrears", "late, cards, records", "months"]

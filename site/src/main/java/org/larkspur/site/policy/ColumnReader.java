@@ -3,6 +3,7 @@ package org.larkspur.site.policy;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,16 @@ final class ColumnReader {
     /** @param wantsMore is given each block's cells, by column */
     static void readWhile(Table table, List<Integer> columns, Predicate<Map<Integer, double[]>> wantsMore) {
         long width = table.cols();
+        BitSet wanted = new BitSet();
+        columns.forEach(wanted::set);
         boolean more = !columns.isEmpty();
         try (BlockBuffer buffer = new BlockBuffer()) {
             for (int index = 0; more && index < table.blocks(); index++) {
-                MemorySegment block = table.read(index, buffer);
+                int rows = (int) Math.min(Table.BLOCK_ROWS, table.rows() - (long) index * Table.BLOCK_ROWS);
+                MemorySegment block = table.open(index, wanted, buffer).rows(wanted, 0, rows, MemorySegment.NULL);
                 Map<Integer, double[]> cells = new HashMap<>();
                 for (int column : columns) {
-                    double[] own = new double[(int) (block.byteSize() / Double.BYTES / width)];
+                    double[] own = new double[rows];
                     Arrays.setAll(own, row -> block.getAtIndex(ValueLayout.JAVA_DOUBLE, row * width + column));
                     cells.put(column, own);
                 }
