@@ -23,8 +23,8 @@ def _loans():
         {
             ODD: x,
             "order": np.where(random.random(ROWS) < 0.2, 0, random.integers(-30, 90, ROWS) / 10),
-            "home": random.choice(["own", "o'er", "a | b", "N/A", "zürich"], ROWS),
-            "zip": random.choice(["00501", "7", "x1"], ROWS),
+            "home": random.choice(["own", "o'er", "a | b", "None", "zürich"], ROWS),
+            "zip": random.choice(["00501", "7", "x1", "x2", "x3"], ROWS),
             "paid": pd.array(random.random(ROWS) < 0.5),
             "issued": pd.Timestamp("2020-01-01") + pd.to_timedelta(random.integers(0, 700, ROWS), "D"),
         }
@@ -48,7 +48,7 @@ DERIVED = [
     "min(n / m, 2) - max(order, 1)",
     "exp(-abs(n / m))",
     "fillna(log(order), 3) * notna(home)",
-    'home in ("o\'er", "N/A") or not paid',
+    'home in ("o\'er", "None") or not paid',
     'home != "own" and issued >= "2020-07-01"',
     "(order < 1) + (order <= 2) + (m > 0) + isna(paid) + (m not in (1, 2))",
 ]
