@@ -74,6 +74,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
             "estimated across the sites. Check the bins, or group the levels in an expression of your own."
         )
+    elif problem == "has a rare value":
+        _arguments.warn(
+            f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "
+            "at some lender. Keep it a number, or ask the owners to pool its rare values."
+        )
     elif problem == "is not clipped":
         _arguments.warn(
             f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "
@@ -93,6 +98,8 @@ def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> 
             return ScriptError(f"{role}'{name}' {problem}")
         case "is 0 in every row":
             return ScriptError(f"every weight is 0 in '{name}'")
+        case "lies mostly in a few rows":
+            return TooFewRows(f"at some lender, a few rows have most of a class's weight in '{name}'", "Cap the weights.")
         case "has a class without weight":
             return ScriptError(f"sample_weight is 0 in every row of one class of '{name}'")
         case "does not have two classes":
@@ -138,6 +145,12 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
             return TooFewRows(
                 f"'{name}' has missing values, and some lender has too few rows to learn a fill from",
                 f'Give impute=<a number>, or "fillna({expression}, <a number>)", or widen `where`.',
+            )
+        case "does not keep the order of its rows":
+            return TooFewRows(
+                f"'{name}' has no bins at sites that approve their scripts: it is of a column with negative values, "
+                "or with both zeros and a few gaps",
+                "Bin the stored column in place of its logarithm, root or square. Turn a ratio upside down.",
             )
         case "is too small":
             remedy = f'Scale it, as in "({expression}) / {float(detail):.0e}".'
