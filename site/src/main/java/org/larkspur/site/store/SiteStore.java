@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +15,6 @@ import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.JsonFile;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.source.StrayFiles;
@@ -37,7 +35,7 @@ public final class SiteStore implements AutoCloseable {
     private final TableImporter importer;
     private final TableRestorer restorer;
     private final TableAppender appender;
-    private final Snapshots snapshots;
+    private final VersionRecorder recorder;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -45,11 +43,6 @@ public final class SiteStore implements AutoCloseable {
     private final ReentrantLock disks = new ReentrantLock();
 
     private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
-    /** They stay until a first version is served, so that a start that is refused is refused again. */
-    private List<SegmentList> unlisted = List.of();
-
-    private boolean historyLags;
-    private boolean untidy;
     private boolean closed;
 
     private interface Delivery {
@@ -78,7 +71,7 @@ public final class SiteStore implements AutoCloseable {
                 store.archive.requireUnused();
                 store.publishFirst(firstVersion);
             } else {
-                store.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
+                store.recorder.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
             }
             return store;
         } catch (IOException | RuntimeException e) {
@@ -107,7 +100,7 @@ public final class SiteStore implements AutoCloseable {
         this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
-        this.snapshots = new Snapshots(settings, directory);
+        this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -239,8 +232,7 @@ public final class SiteStore implements AutoCloseable {
         }
         try {
             if (!closed && intact()) {
-                untidy |= versions.retireUnpinned();
-                tidy();
+                recorder.tidy(versions.retireUnpinned());
                 noteConfirmation();
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);
@@ -266,7 +258,7 @@ public final class SiteStore implements AutoCloseable {
 
     private void publishFirst(Delivery delivery) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive);
-        unlisted = earlier.lists();
+        recorder.spareUntilServing(earlier.lists());
         publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
     }
 
@@ -277,9 +269,7 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            if (historyLags) {
-                archive.remember(served.getLast());
-            }
+            recorder.completeHistory();
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
                     .prepare(versions, delivery.to(importer), drops);
             Publication next = ready.publication();
@@ -292,67 +282,14 @@ public final class SiteStore implements AutoCloseable {
             listeners.forEach(Runnable::run);
             return ready.changes();
         } finally {
-            untidy = !closed;
-            tidy();
-            disks.unlock();
-        }
-    }
-
-    private void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
-        for (Publication version : recorded) {
-            for (Part part : version.parts()) {
-                restorer.makeRoom(part.table());
+            try {
+                if (!closed) {
+                    recorder.tidy(true);
+                }
+            } finally {
+                disks.unlock();
             }
         }
-        Publication last = recorded.getLast();
-        try {
-            restorer.restore(last, spares);
-        } catch (ImportException e) {
-            throw archive.cannotRebuild(last.version(), e);
-        }
-        recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
-        commit(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), false);
-        untidy = true;
-        tidy();
-    }
-
-    private void recoverOld(Publication old) {
-        try {
-            if (Publication.of(old.parts(), settings.siteSecret()).equals(old)) {
-                restorer.restore(old, Optional.empty());
-                versions.makeCurrent(old, snapshots.of(old, versions), settings.grace());
-            } else {
-                LOG.warn("Version {} is gone: the site has another secret", old.version());
-            }
-        } catch (IOException e) {
-            LOG.warn("Version {} is gone: {}", old.version(), e.getMessage());
-        }
-    }
-
-    /**
-     * The history follows the list, so that it never names what was not published. The next start or publication completes it.
-     *
-     * @param serving whether another version is current. A start would serve this one, so it then stands unless it is off the list again
-     */
-    private void commit(Publication next, Duration grace, boolean serving) throws IOException {
-        Snapshot snapshot = snapshots.of(next, versions);
-        List<Publication> all = new ArrayList<>(versions.publications());
-        all.removeIf(known -> known.version().equals(next.version()));
-        all.add(next);
-        archive.record(all);
-        try {
-            archive.remember(next);
-            historyLags = false;
-        } catch (IOException e) {
-            if (!serving || takesBackTheList()) {
-                throw e;
-            }
-            LOG.warn("Version {} stands, though the history lacks it for now: {}", next.version(), e.toString());
-            historyLags = true;
-        }
-        versions.makeCurrent(next, snapshot, grace);
-        LOG.info("Serving version {}", next.version());
-        snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
     }
 
     private void noteConfirmation() {
@@ -363,37 +300,6 @@ public final class SiteStore implements AutoCloseable {
             }
         } catch (IOException e) {
             LOG.warn("Could not yet note that a leader knows the site's datasets: {}", e.toString());
-        }
-    }
-
-    private boolean takesBackTheList() throws IOException {
-        try {
-            archive.record(versions.publications());
-            return true;
-        } catch (IOException _) {
-            return archive.publications().equals(versions.publications());
-        }
-    }
-
-    /** The list is rewritten before anything is deleted, so that it never names a table that is gone. */
-    private void tidy() {
-        if (!untidy) {
-            return;
-        }
-        try {
-            List<Publication> served = versions.publications();
-            List<Part> parts = versions.parts();
-            List<SegmentList> lists = parts.stream()
-                    .map(part -> directory.listOf(part.table()).orElseThrow())
-                    .toList();
-            if (!archive.publications().equals(served)) {
-                archive.record(served);
-            }
-            directory.keepOnly(served.isEmpty() ? unlisted : lists);
-            archive.keepOnly(parts, lists);
-            untidy = false;
-        } catch (IOException e) {
-            LOG.warn("Could not yet delete what no version needs: {}", e.toString());
         }
     }
 }

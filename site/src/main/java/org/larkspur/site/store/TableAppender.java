@@ -57,7 +57,7 @@ record TableAppender(
         return parts;
     }
 
-    Part append(Part served, Part added) throws IOException {
+    private Part append(Part served, Part added) throws IOException {
         SegmentedTable old = directory.table(served.table());
         SegmentedTable fresh = directory.table(added.table());
         requireKeysAlike(old, fresh);

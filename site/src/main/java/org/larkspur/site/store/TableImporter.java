@@ -28,7 +28,7 @@ final class TableImporter {
         this.keySecret = keySecret;
     }
 
-    /** A dataset with a duplicate key is taken in, so that the site can start. */
+    /** A dataset with a duplicate key is taken in, so that the site can start. An append checks the keys itself. */
     List<Part> first(Path folder) throws IOException {
         return read(originsIn(folder));
     }

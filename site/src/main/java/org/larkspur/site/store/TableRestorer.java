@@ -155,7 +155,7 @@ final class TableRestorer {
                 .or(() -> copyOf(segment));
         TableFile original = directory.find(segment.id()).orElseThrow();
         int blocks = original.footer().blocks().count();
-        long blockBytes = Math.ceilDiv(original.size(), blocks);
+        long blockBytes = Math.ceilDiv(original.size() + segment.rows() * Fingerprints.ROW_BYTES, blocks);
         int from = Math.min(blockToScrub, blocks);
         int to = from + (int) Math.min(blocks - from, Math.ceilDiv(budget, blockBytes));
         if (copy.isEmpty() || !copy.get().matches(from, to)) {

@@ -36,4 +36,19 @@ class SharedBuildsTest {
 
         assertThat(keys.stream().flatMap(key -> builds.ready(key).stream())).hasSizeBetween(1, 2);
     }
+
+    @Test
+    void whatIsLessUsefulMakesRoomFirst() {
+        Quota memory = Quota.of(100);
+        var evidence = new SharedBuilds<String, Integer>(memory, bytes -> bytes);
+        var tables = new SharedBuilds<String, Integer>(memory, 100, bytes -> bytes, evidence::dropsColdest);
+        tables.keep("first", 40);
+        evidence.keep("first", 40);
+        tables.keep("second", 40);
+        evidence.keep("second", 40);
+
+        assertThat(List.of("first", "second"))
+                .allMatch(key ->
+                        tables.ready(key).isPresent() && evidence.ready(key).isEmpty());
+    }
 }

@@ -79,6 +79,31 @@ class DamagedArchiveTest {
         }
     }
 
+    /** As the manual has an owner do, to erase a borrower. */
+    @Test
+    void theFingerprintsOfAllEarlierVersionsCanBeGivenUpAtOnce() throws Exception {
+        Path retired = fingerprintsOfLoans();
+        try (SiteStore store = open()) {
+            store.publish(disks.csv("next", "loans", 2));
+            store.upkeep(0);
+        }
+        for (Path file : disks.files(retired.getParent())) {
+            if (file.toString().endsWith(".rows")) {
+                Files.delete(file);
+            } else if (file.toString().endsWith(".segments")) {
+                Files.createFile(Path.of(file + ".lost"));
+            }
+        }
+        try (SiteStore store = open()) {
+            assertThat(disks.files(disks.root()))
+                    .filteredOn(file -> file.toString().matches(".*\\.(rows|table)"))
+                    .hasSize(3)
+                    .doesNotContain(retired);
+            DataVersion served = store.current().version();
+            assertThat(store.publish(disks.csv("third", "loans", 3))).isNotEqualTo(served);
+        }
+    }
+
     /** In a key, and in a row's hash. */
     @ParameterizedTest
     @ValueSource(ints = {7, -1})

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +39,26 @@ class SegmentTest {
             assertThat(found.mean()).isCloseTo(1e9 + 134_999.5, within(1e-5));
             assertThat(found.deviation()).isCloseTo(Math.sqrt((130_000.0 * 130_000 - 1) / 12), within(1e-5));
             assertThat(table.statistics(1)).isEqualTo(new ColumnStatistics(0, 0, 0, 0, 0, 0));
+        }
+    }
+
+    @Test
+    void theScrubComesToEverySegmentInTurn(@TempDir Path root) throws IOException {
+        Disks disks = new Disks(root);
+        try (SiteStore store = disks.open(Disks.rows(LongStream.range(0, 200_000), key -> Math.sin((double) key)))) {
+            List<Path> segments = disks.files(disks.state().resolve("tables"));
+            FileTime written = Files.getLastModifiedTime(segments.getLast());
+            Disks.flip(segments.getLast(), (int) Files.size(segments.getLast()) / 2);
+            Files.setLastModifiedTime(segments.getLast(), written);
+            assertThat(store.intact()).isTrue();
+
+            long bytes =
+                    segments.stream().mapToLong(file -> file.toFile().length()).sum();
+            for (long checked = 0; checked < bytes; checked += 50_000) {
+                store.upkeep(50_000);
+            }
+            assertThat(segments).hasSizeGreaterThan(10);
+            assertThat(store.intact()).isFalse();
         }
     }
 
