@@ -278,7 +278,7 @@ public final class SiteStore implements AutoCloseable {
                     && next.parts().size() > served.getLast().parts().size()) {
                 archive.noteUnconfirmedDatasets();
             }
-            commit(next, Duration.ZERO, !served.isEmpty());
+            recorder.commit(next, Duration.ZERO, !served.isEmpty());
             listeners.forEach(Runnable::run);
             return ready.changes();
         } finally {
