@@ -28,6 +28,7 @@ final class SubtotalSearch {
     private final List<Searched> columns;
     private final double[] rows;
     private final long[] lines;
+    private final RowGaps gaps;
     private int filled;
     private long stretches;
 
@@ -89,11 +90,13 @@ final class SubtotalSearch {
         this.columns = IntStream.of(numeric).mapToObj(Searched::new).toList();
         this.rows = new double[stretchRows * width];
         this.lines = new long[stretchRows];
+        this.gaps = new RowGaps(width, 4 * stretchRows);
     }
 
     void add(double[] cells, long line) {
         System.arraycopy(cells, 0, rows, filled * width, width);
         lines[filled] = line;
+        gaps.add(cells, line);
         if (++filled == stretchRows) {
             searchStretch();
         }
@@ -103,7 +106,8 @@ final class SubtotalSearch {
         List<RunSums> sums = columns.parallelStream().map(Searched::search).toList();
         Map<Run, List<Match>> byRun =
                 sums.stream().flatMap(each -> each.matches().stream()).collect(Collectors.groupingBy(Run::of));
-        ToDoubleFunction<Match> chanceOf = match -> match.chance() * chanceOfSecond(match, byRun.get(Run.of(match)));
+        ToDoubleFunction<Match> chanceOf =
+                match -> match.chance() * gaps.chanceOf(match.line()) * chanceOfSecond(match, byRun.get(Run.of(match)));
         for (Place place : Place.values()) {
             for (int k = 1; (1 << k) <= 2 * stretchRows; k++) {
                 weigh(sums, place, k, chanceOf);

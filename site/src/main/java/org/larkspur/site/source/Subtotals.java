@@ -32,6 +32,11 @@ final class Subtotals {
 
     private static final double MOST_CHANCE = 1e-7;
 
+    /** A sparse column of counts may hold little more than 1, 1, 1, 1, 1, 5 twice over. */
+    private static final int FEWEST_COUNTS = 40;
+
+    private static final double REPEATS_OF_COUNTS = 0.1;
+
     private final Place place;
 
     private final List<Cut> cuts = new ArrayList<>(List.of(new Cut(Groups.NONE, true, 0)));
@@ -130,9 +135,12 @@ final class Subtotals {
      * @param repeats how often two of the cells are equal
      */
     OptionalLong firstLine(double repeats) {
-        boolean mayBeChance = gross > 2 * Math.abs(net)
+        boolean mayBeChance = gross > 1.2 * Math.abs(net)
                 && Math.exp(longest.logOfTries + longest.count * Math.log(repeats + longest.worstMiss)) > MOST_CHANCE;
-        return longest.explain(cells) && !mayBeChance ? OptionalLong.of(longest.line) : OptionalLong.empty();
+        boolean fewCounts = repeats > REPEATS_OF_COUNTS && longest.terms < FEWEST_COUNTS;
+        return longest.explain(cells) && !mayBeChance && !fewCounts
+                ? OptionalLong.of(longest.line)
+                : OptionalLong.empty();
     }
 
     private void addBeforeSum(Cut cut, double cell, long line) {

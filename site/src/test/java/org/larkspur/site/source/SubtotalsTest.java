@@ -139,6 +139,35 @@ class SubtotalsTest {
         assertThat(Export.in(folder).rows()).hasSize(rows);
     }
 
+    @Test
+    void twoSubtotalsOfRoundAmountsAreKnownByTheirEmptyCells() {
+        StringBuilder text = new StringBuilder("amount,rate\n");
+        for (int group = 0; group < 10; group++) {
+            int[] amounts = random.ints(30, 2, 60).map(size -> 500 * size).toArray();
+            IntStream.of(amounts).forEach(amount -> text.append(amount).append(",0.05\n"));
+            text.append(group == 3 || group == 4 ? IntStream.of(amounts).sum() + ",\n" : "");
+        }
+        assertThatThrownBy(() -> Export.of(Export.write(folder.resolve("loans.csv"), text.toString()), SchemaFile.NONE))
+                .hasMessageContaining("line 122 looks like the first of several subtotals");
+    }
+
+    @Test
+    void signsAndStandardizedColumnsWhoseSumsWanderAreRows() throws IOException {
+        IntFunction<String> cells = _ -> IntStream.range(0, 40)
+                .mapToObj(col -> "" + (col % 4 == 0 ? Math.signum(random.nextGaussian()) : random.nextGaussian()))
+                .collect(Collectors.joining(","));
+        String header = IntStream.range(0, 40).mapToObj(col -> "c" + col).collect(Collectors.joining(","));
+        Export.write(folder.resolve("loans.csv"), Export.lines(header, 3000, cells));
+        assertThat(Export.in(folder).rows()).hasSize(3000);
+    }
+
+    @Test
+    void aFewCountsThatAddUpInASparseColumnAreRows() throws IOException {
+        IntFunction<String> cells = row -> "0.05," + (row % 10 > 0 ? 0 : row % 60 == 50 ? 5 : 1);
+        Export.write(folder.resolve("loans.csv"), Export.lines("rate,late", 120, cells));
+        assertThat(Export.in(folder).rows()).hasSize(120);
+    }
+
     private List<Double> loans(int count) {
         return new ArrayList<>(random.doubles(count, 500, 9000).boxed().toList());
     }
