@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -24,6 +25,7 @@ import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
@@ -64,7 +66,7 @@ final class Attempts {
 
     private final Fence fence;
     private final Suspects suspects;
-
+    private final ServedJobs served;
     private final SiteStore store;
     private final PolicyFile policy;
     private final Evaluator evaluator;
@@ -76,14 +78,21 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
+    private final RaritySearch rarities = new RaritySearch();
     private long claimedAt;
 
     Attempts(
-            Fence fence, Suspects suspects, SiteStore store, PolicyFile policy, Evaluator evaluator, AwakeClock clock) {
+            Fence fence,
+            Suspects suspects,
+            ServedJobs served,
+            SiteStore store,
+            PolicyFile policy,
+            Evaluator evaluator,
+            AwakeClock clock) {
 
         this.fence = fence;
         this.suspects = suspects;
-
+        this.served = served;
         this.store = store;
         this.policy = policy;
         this.evaluator = evaluator;
@@ -113,12 +122,13 @@ final class Attempts {
         return policy.current();
     }
 
-    /** @param resumed the version that the attempt pinned under an earlier leader, if it had one */
+    /** @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats */
     synchronized Outcome<Snapshot> open(
             long term,
             AttemptId attempt,
             AnalystId analyst,
             JobScript script,
+            ServedJobs.Job job,
             Set<DatasetName> datasets,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
@@ -136,9 +146,14 @@ final class Attempts {
             return new Refused<>(Refusal.MALFORMED);
         }
 
-        Optional<Pin> pin = lease == null && resumed.isEmpty()
-                ? Optional.of(store.pinCurrent())
-                : store.pin(resumed.orElseGet(() -> lease.snapshot().version()));
+        Optional<Pin> pin;
+        if (lease != null) {
+            pin = store.pin(lease.snapshot().version());
+        } else if (resumed.isPresent()) {
+            pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
+        } else {
+            pin = Optional.of(store.pinCurrent());
+        }
         if (pin.isEmpty()) {
             return new Refused<>(Refusal.VERSION_GONE);
         }
@@ -147,6 +162,9 @@ final class Attempts {
         if (objection.isPresent()) {
             pin.get().close();
             return new Refused<>(objection.get());
+        }
+        if (lease == null && resumed.isEmpty()) {
+            served.note(snapshot.version(), analyst, script, job);
         }
         Lease opened = lease == null
                 ? new Lease(analyst, script, pin.get(), memory.lastVerdicts)
@@ -164,6 +182,13 @@ final class Attempts {
 
         opened.renew(clock.nanos());
         return new Granted<>(opened, snapshot);
+    }
+
+    /** To any job but one that it has served, an old version is as good as gone. */
+    private Optional<Pin> pinFor(DataVersion version, BooleanSupplier wasServed) {
+        boolean isOld =
+                !version.equals(store.current().version()) && store.versions().contains(version);
+        return isOld && !wasServed.getAsBoolean() ? Optional.empty() : store.pin(version);
     }
 
     private Optional<Refusal> objectionTo(
@@ -205,7 +230,7 @@ final class Attempts {
         }
         Lease lease = leases.computeIfAbsent(
                 attempt,
-                _ -> store.pin(purpose.version())
+                _ -> pinFor(purpose.version(), () -> served.hasAny(purpose.version(), purpose.analyst(), script))
                         .map(pin -> new Lease(purpose.analyst(), script, pin, memory.lastVerdicts))
                         .orElse(null));
         if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
@@ -352,8 +377,8 @@ final class Attempts {
             lease.serveUnder(question.approvals());
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
-            ScreenedWork screening =
-                    ScreenedWork.of(request.work(), screen, lease.script().unpassed(screen));
+            boolean passed = lease.script().hasPassed(screen);
+            ScreenedWork screening = ScreenedWork.of(request.work(), screen, passed ? List.of() : screen.probes());
             verdicts = screening.completed(
                     evaluator.evaluate(
                             attempt,
@@ -362,6 +387,7 @@ final class Attempts {
                             question.threshold(),
                             screening.admitted(),
                             request.planBytes()),
+                    rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
