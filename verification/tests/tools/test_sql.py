@@ -49,7 +49,7 @@ DERIVED = [
     "exp(-abs(n / m))",
     "fillna(log(order), 3) * notna(home)",
     'home in ("o\'er", "None") or not paid',
-    'home != "own" and issued >= "2020-07-01"',
+    'home != "own" and issued >= "2020-07-01" and paid',
     "(order < 1) + (order <= 2) + (m > 0) + isna(paid) + (m not in (1, 2))",
 ]
 OWN = LOANS[:1500].assign(key=range(1500))
