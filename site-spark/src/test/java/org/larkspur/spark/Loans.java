@@ -38,8 +38,14 @@ final class Loans implements RowSource {
     static final int HEAVY_TAIL = 23;
 
     private final long seed;
+    private final int rows;
 
     Loans(long seed) {
+        this(seed, ROWS);
+    }
+
+    Loans(long seed, int rows) {
+        this.rows = rows;
         this.seed = seed;
     }
 
@@ -63,7 +69,7 @@ final class Loans implements RowSource {
     @Override
     public void sendTo(Sink sink) throws IOException {
         Random random = new Random(seed);
-        for (int row = 0; row < ROWS; row++) {
+        for (int row = 0; row < rows; row++) {
             double[] cells = new double[COLS];
             Arrays.setAll(cells, _ -> random.nextGaussian());
             cells[POSITION] = row;

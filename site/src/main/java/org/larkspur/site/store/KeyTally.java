@@ -4,18 +4,15 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import javax.crypto.Cipher;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 
-/** The two things that a site says of its keys: their mean, and the sum of their encryptions under the shared secret. */
+/** The two things that a site works out from its keys: their sum, and the sum of their encryptions under the shared secret. */
 final class KeyTally {
     private static final int AES_BLOCK = 16;
 
     private final Cipher aes;
     private KeyDigest digest = KeyDigest.EMPTY;
     private BigInteger sum = BigInteger.ZERO;
-    private long count;
-    private long least = Long.MAX_VALUE;
 
     KeyTally(Secret secret) throws IOException {
         aes = secret.blockHash("key digest");
@@ -32,12 +29,10 @@ final class KeyTally {
         long lowHalves = 0;
         for (int i = 0; i < length; i++) {
             plain.putLong(0).putLong(keys[i]);
-            least = Math.min(least, keys[i]);
             highHalves += keys[i] >> Integer.SIZE;
             lowHalves += keys[i] & 0xFFFF_FFFFL;
         }
         sum = sum.add(BigInteger.valueOf(highHalves).shiftLeft(Integer.SIZE)).add(BigInteger.valueOf(lowHalves));
-        count += length;
         ByteBuffer hashes = ByteBuffer.wrap(aes.update(plain.array()));
         while (hashes.hasRemaining()) {
             digest = digest.plus(new KeyDigest(hashes.getLong(), hashes.getLong()));
@@ -48,7 +43,7 @@ final class KeyTally {
         return digest;
     }
 
-    long mean() {
-        return Holding.meanKeyOf(sum, count, least);
+    BigInteger sum() {
+        return sum;
     }
 }
