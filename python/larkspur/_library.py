@@ -1,8 +1,10 @@
 """Calls the library's procedures on one cohort, and reads the tables that they write."""
 
+import copy
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -12,7 +14,11 @@ from ._selection import Selection, Variable
 from ._snapshot import Snapshot
 from .job import Result
 
-COLUMNS_IN_A_JOB = 512
+COLUMNS_IN_A_JOB = {"describe": 64, "woe": 16}
+JOBS_AT_ONCE = 8
+
+T = TypeVar("T")
+R = TypeVar("R")
 
 FINDING = re.compile(r"(column \d+|the \w+): (.*?)(?:, at (.*))?")
 """How a procedure states a fault or a warning: its subject, the problem, and perhaps a detail."""
@@ -80,16 +86,29 @@ class Call:
 
     def run_by_columns(
         self, procedure: str, variables: Sequence[Variable], args: Mapping[str, Any]
-    ) -> Iterator[tuple[Sequence[Variable], Result]]:
-        """One job, unless there are so many columns that their searches might pass a job's limit on aggregates."""
-        for start in range(0, len(variables), COLUMNS_IN_A_JOB):
-            some = variables[start : start + COLUMNS_IN_A_JOB]
-            yield some, self.run(procedure, {"columns": self.columns(some), **args})
+    ) -> list[tuple[Sequence[Variable], Result]]:
+        """Many columns take several jobs side by side, since each job's searches have only one of a coordinator's cores."""
+
+        def run(some: Sequence[Variable]) -> tuple[Sequence[Variable], Result]:
+            own = copy.copy(self)
+            own._subjects = dict(self._subjects)
+            return some, own.run(procedure, {"columns": own.columns(some), **args})
+
+        size = COLUMNS_IN_A_JOB[procedure]
+        return side_by_side(run, [variables[start : start + size] for start in range(0, len(variables), size)])
 
     def findings(self, result: Result) -> list[tuple[Variable, str, str]]:
         """The warnings that a procedure printed, in the order of the columns."""
         found = [match for line in dict.fromkeys(result.printed) if (match := FINDING.fullmatch(line))]
         return [(one, match[2], match[3]) for name, one in self._subjects.items() for match in found if match[1] == name]
+
+
+def side_by_side(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
+    """The results in order. After a failure or an interrupt no further item is begun."""
+    if len(items) == 1:
+        return [work(items[0])]
+    with ThreadPoolExecutor(JOBS_AT_ONCE) as pool:
+        return list(pool.map(work, items))
 
 
 def packed(table: Matrix) -> Matrix:

@@ -1,7 +1,6 @@
 """How far a model rests on any one lender."""
 
 import math
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,6 +8,7 @@ import numpy as np
 
 from . import _arguments, errors
 from ._labels import table
+from ._library import side_by_side
 from ._linear_model import LinearModel
 from ._selection import Columns, Selection
 from ._snapshot import Snapshot, restarting
@@ -16,7 +16,6 @@ from .client import Client, connect
 from .model_selection import measures_of, unfitted
 
 ALL = "(none)"
-FITS_AT_ONCE = 4
 
 
 @dataclass(frozen=True, repr=False)
@@ -70,8 +69,7 @@ def leave_one_lender_out(
             return None
 
     whole = validated(ALL, client)
-    with ThreadPoolExecutor(FITS_AT_ONCE) as pool:
-        validations = [whole, *pool.map(without, lenders)]
+    validations = [whole, *side_by_side(without, lenders)]
     snapshot._require_current(snapshot.catalog)
     for name, error in refused.items():
         _arguments.warn(f"there is no result without {name}: {error.message}")

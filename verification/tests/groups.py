@@ -29,6 +29,7 @@ GROUPS = {
     },
     "tools": {
         "credit": {"credit_cluster"},
+        "readme": {"test_the_readme_ends_at_a_logit_under_the_library"},
     },
     "privacy": {
         # The search for leaks must see all that any test has made this cluster send.
@@ -49,6 +50,7 @@ NEEDS = {
     "core/consortium": Needs(4, 8),
     "joined": Needs(3, 5, pinned=True),
     "known": Needs(4, 5, pinned=True),
+    "tools/readme": Needs(4, 8),
     "workers": Needs(4, 8, pinned=True),
 }
 USUAL_NEEDS = Needs(2.5, 4)

@@ -12,21 +12,34 @@ public final class ExtremeEvidence {
 
     /** Adds {@code count} cells that lie {@code stride} apart. */
     public void add(double[] cells, int from, int stride, int count) {
-        long bits = Double.doubleToRawLongBits(best + 0.0);
-        long rows = 0;
+        if (stride == 1 && addedAsFlags(cells, from, count)) {
+            return;
+        }
         for (int i = 0; i < count; i++) {
-            double candidate = sign * cells[from + i * stride] + 0.0;
-            if (candidate <= best) {
-                // Adds one if they are equal. A probe's zeros and ones would defeat a branch.
-                rows += Long.numberOfLeadingZeros(bits ^ Double.doubleToRawLongBits(candidate)) / Long.SIZE;
-            } else {
-                sharing += rows;
-                rows = 0;
+            double candidate = sign * cells[from + i * stride];
+            if (!(candidate < best)) {
                 add(candidate, 1);
-                bits = Double.doubleToRawLongBits(best + 0.0);
             }
         }
-        sharing += rows;
+    }
+
+    /** Counts a probe's cells without a branch. It adds nothing unless all are 0 or 1. */
+    private boolean addedAsFlags(double[] cells, int from, int count) {
+        long ones = 0;
+        long strayBits = 0;
+        for (int i = from; i < from + count; i++) {
+            long bits = Double.doubleToRawLongBits(cells[i]);
+            long isOne = (bits >>> 61) & 1;
+            ones += isOne;
+            strayBits |= bits ^ (-isOne & Double.doubleToRawLongBits(1));
+        }
+        if (strayBits == 0 && ones > 0) {
+            add(sign, ones);
+        }
+        if (strayBits == 0 && ones < count) {
+            add(0, count - ones);
+        }
+        return strayBits == 0;
     }
 
     /** Adds what was counted on other rows. */
