@@ -12,12 +12,34 @@ public final class ExtremeEvidence {
 
     /** Adds {@code count} cells that lie {@code stride} apart. */
     public void add(double[] cells, int from, int stride, int count) {
+        if (stride == 1 && addedAsFlags(cells, from, count)) {
+            return;
+        }
         for (int i = 0; i < count; i++) {
             double candidate = sign * cells[from + i * stride];
             if (!(candidate < best)) {
                 add(candidate, 1);
             }
         }
+    }
+
+    /** Counts a probe's cells without a branch. It adds nothing unless all are 0 or 1. */
+    private boolean addedAsFlags(double[] cells, int from, int count) {
+        long ones = 0;
+        long strayBits = 0;
+        for (int i = from; i < from + count; i++) {
+            long bits = Double.doubleToRawLongBits(cells[i]);
+            long isOne = (bits >>> 61) & 1;
+            ones += isOne;
+            strayBits |= bits ^ (-isOne & Double.doubleToRawLongBits(1));
+        }
+        if (strayBits == 0 && ones > 0) {
+            add(sign, ones);
+        }
+        if (strayBits == 0 && ones < count) {
+            add(0, count - ones);
+        }
+        return strayBits == 0;
     }
 
     /** Adds what was counted on other rows. */

@@ -1,11 +1,16 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -21,6 +26,7 @@ import org.larkspur.gate.AuditedTable;
 import org.larkspur.gate.CurvatureAudit;
 import org.larkspur.gate.KeptProduct;
 import org.larkspur.gate.Rules;
+import org.larkspur.gate.TableEvidence;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
@@ -28,6 +34,7 @@ import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.store.ColumnSets;
 import org.larkspur.site.store.Table;
 
 /**
@@ -44,6 +51,9 @@ public final class MomentService {
     /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
     private static final long BYTES_OF_ANY_THREAD = 8L << 20;
 
+    /** It serves only after an append, so it has a small part of the tables' memory, and makes way for them. */
+    private static final long MOST_BYTES_OF_EVIDENCE = 32L << 20;
+
     private static final Executor WAITERS =
             task -> Thread.ofVirtual().name("moments").start(task);
 
@@ -55,13 +65,16 @@ public final class MomentService {
     private final BuildQueue queue;
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
+    private final SharedBuilds<Key, TableEvidence> evidence;
     private final SharedBuilds<Key, AuditSample> auditSamples;
 
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
         this.queue = new BuildQueue(memory.builds);
-        this.tables = new SharedBuilds<>(memory.tables, KeptTable::bytes);
+        this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
+        this.tables =
+                new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);
         this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
     }
 
@@ -129,25 +142,45 @@ public final class MomentService {
             return Optional.empty();
         }
         DatasetName dataset = datasets.iterator().next();
-        RowExpr source = RowExpr.source(dataset, request.table(dataset).cols());
+        Table rows = request.table(dataset);
+        int[] columns = columnsToSquare(left.get(), right.get(), rows.cols());
+        RowExpr all = RowExpr.source(dataset, rows.cols());
+        RowExpr source = columns.length == rows.cols() ? all : all.select(columns);
         var moments = new Fragment.Moments(product.cohort(), source, source, product.weight());
         if (!fits(moments)) {
             return Optional.empty();
         }
-        Table rows = request.table(dataset);
         return table(request, moments)
                 .whole()
                 .filter(AuditedTable::inRange)
-                .map(whole ->
-                        new KeptProduct(whole, auditSample(request, moments, whole), rows::uncheckedRow, left.get()))
+                .map(whole -> new KeptProduct(
+                        whole,
+                        auditSample(request, moments, whole),
+                        row -> rows.uncheckedRow(row, columns),
+                        among(columns, left.get())))
                 .flatMap(kept -> {
                     try {
-                        return kept.times(right.get(), product.factor(), request.rules());
-                    } catch (InternalError pageFault) {
-                        // The disk could not deliver a row of the sample. A pass will mark the table as corrupt.
+                        return kept.times(among(columns, right.get()), product.factor(), request.rules());
+                    } catch (InternalError | IndexOutOfBoundsException damaged) {
+                        // A row of the sample could not be read or decoded. A pass will mark the table as corrupt.
                         return Optional.empty();
                     }
                 });
+    }
+
+    /** All the dataset's, whose table serves every other view of it, unless these views read only a few. */
+    private static int[] columnsToSquare(ColumnView left, ColumnView right, int cols) {
+        BitSet read = ColumnSets.of(left.columns());
+        read.or(ColumnSets.of(right.columns()));
+        return (!read.isEmpty() && ColumnSets.areFew(read, cols) ? read.stream() : IntStream.range(0, cols)).toArray();
+    }
+
+    /** The view, with its columns numbered by their places in that ascending list. */
+    private static ColumnView among(int[] columns, ColumnView view) {
+        int[] places = Arrays.stream(view.columns())
+                .map(col -> col == ColumnView.CONSTANT ? col : Arrays.binarySearch(columns, col))
+                .toArray();
+        return new ColumnView(view.dataset(), places, view.shifts(), view.scales(), view.exact(), view.rescaled());
     }
 
     private boolean fits(Fragment.Moments moments) {
@@ -175,8 +208,39 @@ public final class MomentService {
                     request.analyst(),
                     builder.bytes(),
                     jobs,
-                    () -> builder.build(unshifted.map(MomentTable.class::cast)));
+                    () -> builder.build(
+                            unshifted.map(MomentTable.class::cast),
+                            beginningOf(request, moments, key),
+                            found -> keep(key, found)));
         });
+    }
+
+    /** The longest table that is still kept, of a version to which rows have only been added at the end since. */
+    private Optional<TableBuilder.Beginning> beginningOf(Request request, Fragment.Moments moments, Key key) {
+        if (key.owner().isPresent()) {
+            return Optional.empty();
+        }
+        Set<Table.Earlier> versions =
+                new HashSet<>(request.table(moments.cohort().base()).beginnings());
+        RowExpr.datasetsOf(moments.roots())
+                .forEach(dataset -> versions.retainAll(request.table(dataset).beginnings()));
+        return versions.stream()
+                .flatMap(earlier -> beginningAt(earlier, key).stream())
+                .max(Comparator.comparingLong(TableBuilder.Beginning::rows));
+    }
+
+    private Optional<TableBuilder.Beginning> beginningAt(Table.Earlier earlier, Key now) {
+        Key then = new Key(earlier.version(), now.fragment(), now.rules(), now.owner());
+        return tables.ready(then)
+                .flatMap(KeptTable::whole)
+                .map(table -> new TableBuilder.Beginning(
+                        table, evidence.ready(then).orElse(TableEvidence.NONE), earlier.rows()));
+    }
+
+    private void keep(Key key, TableEvidence found) {
+        if (key.owner().isEmpty() && !found.isEmpty()) {
+            evidence.keep(key, found);
+        }
     }
 
     private AuditSample auditSample(Request request, Fragment.Moments moments, AuditedTable whole) {

@@ -33,6 +33,11 @@ public final class JobScript {
         return new JobScript(subject, Optional.empty());
     }
 
+    /** The same for the same script with the same arguments. */
+    public String name() {
+        return subject.map(Lineage::toString).orElse("");
+    }
+
     public boolean mayBe(JobScript other) {
         return subject.isEmpty() || subject.equals(other.subject);
     }
@@ -47,9 +52,9 @@ public final class JobScript {
         return screen;
     }
 
-    /** Those of the screen's probes that the rows have yet to pass. */
-    public synchronized List<Probe> unpassed(Screen asked) {
-        return probed && asked.equals(screen) ? List.of() : asked.probes();
+    /** Whether the rows have passed the screen's probes, and have none of its rarities. */
+    public synchronized boolean hasPassed(Screen asked) {
+        return probed && asked.equals(screen);
     }
 
     public synchronized void passed(Screen asked) {

@@ -110,7 +110,7 @@ final class StackedSum implements Summation {
         long ranges = gathersSide ? SideEvidence.BYTES_OF_A_RANGE * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
-                + (copied + (stride + vectors) * narrow.cols()) * Double.BYTES
+                + (copied + (narrow.isOne() ? stride : 0) + (stride + vectors) * narrow.cols()) * Double.BYTES
                 + CellEvidence.mostBytes(rules) * narrow.cols();
     }
 
@@ -227,11 +227,13 @@ final class StackedSum implements Summation {
         }
 
         private void joinStack(TileSchedule schedule, FoldedView view) {
-            PanelSource source = view.source();
             if (seen != null) {
-                // The side's evidence will serve other jobs, so it is of all the source's columns.
-                schedule.add(tile ->
-                        seen.add(tile.panel(source), tile.panelRows().list(), tile.count(), tile.ranges(source)));
+                SurveyedColumns surveyed = SurveyedColumns.of(view);
+                schedule.add(tile -> seen.add(
+                        tile.panel(surveyed.source(), surveyed.columns()),
+                        tile.panelRows().list(),
+                        tile.count(),
+                        tile.ranges(surveyed)));
             }
             for (int k = 0; k < partials.length; k++) {
                 StackedEvidence total = totals[k];
@@ -243,7 +245,12 @@ final class StackedSum implements Summation {
                     }
                     partial.expect(own, tile.count());
                 });
-                schedule.accumulate(view, own, batches[k]);
+                if (narrow.isOne()) {
+                    schedule.add(tile ->
+                            partial.addCompensated(tile.panel(view), tile.panelRows(), view.firstCol(), view.endCol()));
+                } else {
+                    schedule.accumulate(view, own, batches[k]);
+                }
             }
         }
 
@@ -257,7 +264,11 @@ final class StackedSum implements Summation {
                 }
                 partials[k].expect(weights[k], rows.count());
             }
-            ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
+            if (narrow.isOne()) {
+                partials[0].addCompensated(panel, rows, 0, panel.cols());
+            } else {
+                ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
+            }
         }
 
         /** Makes a vector of each narrow column. */

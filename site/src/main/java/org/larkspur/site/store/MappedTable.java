@@ -1,34 +1,43 @@
 package org.larkspur.site.store;
 
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
 
-/** A table's file under a dataset's name. Two versions that hold the same data share the file. */
+/** A table's segments under a dataset's name. Versions share the files of the segments that they have in common. */
 final class MappedTable implements StoredTable {
     private final Holding holding;
-    private final TableFile file;
+    private final List<TableFile> files;
+    private final SegmentStarts starts;
+    private final List<Run> segments;
+    private final List<ColumnStatistics> statistics;
+    private final List<Earlier> beginnings;
+    private final PageCachePolicy cachePolicy;
+    private final int blocksAhead;
 
-    MappedTable(SiteId site, DatasetName dataset, TableFile file) {
-        this(site, dataset, file, Map.of());
-    }
-
-    MappedTable(SiteId site, DatasetName dataset, TableFile file, Map<String, String> currencies) {
-        Footer footer = file.footer();
-
-        this.file = file;
-        this.holding = new Holding(
-                site,
-                dataset,
-                footer.schema(),
-                footer.rows(),
-                footer.meanKey(),
-                footer.meanKeyRest(),
-                footer.keys(),
-                currencies);
+    MappedTable(
+            SiteId site,
+            DatasetName dataset,
+            SegmentedTable table,
+            Map<String, String> currencies,
+            List<Earlier> beginnings) {
+        this.holding = table.holding(site, dataset, currencies);
+        this.files = table.files();
+        this.starts = new SegmentStarts(table.list().segments().stream().mapToLong(Segment::rows));
+        this.segments = segments(footer -> footer.id().hex());
+        this.statistics = IntStream.range(0, cols()).mapToObj(table::statistics).toList();
+        this.beginnings = List.copyOf(beginnings);
+        long rowBytes = Math.ceilDiv(
+                files.stream().mapToLong(file -> file.footer().blocks().bytes()).sum(), rows());
+        this.cachePolicy = PageCachePolicy.of(rows(), rowBytes);
+        this.blocksAhead = ReadAhead.OF_PROCESS.depthFor(BLOCK_ROWS * rowBytes);
     }
 
     @Override
@@ -37,32 +46,59 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
-    public MemorySegment uncheckedRow(long row) {
-        return file.uncheckedRow(row);
+    public double[] uncheckedRow(long row, int[] columns) {
+        int block = (int) (row / BLOCK_ROWS);
+        return fileOf(block).uncheckedRow((long) starts.within(block) * BLOCK_ROWS + row % BLOCK_ROWS, columns);
     }
 
     @Override
     public MemorySegment read(int index, BlockBuffer buffer) {
-        return file.read(index, buffer);
+        return fileOf(index).read(starts.within(index), open(index, ColumnSets.all(cols()), buffer));
     }
 
     @Override
-    public BlockReader open(int index, BlockBuffer buffer) {
-        return file.open(index, buffer);
+    public BlockReader open(int index, BitSet expected, BlockBuffer buffer) {
+        int next = index + blocksAhead;
+        if (next > index && next < blocks() && !cachePolicy.includes(next) && !expected.isEmpty()) {
+            fileOf(next).readAhead(starts.within(next), expected);
+        }
+        return fileOf(index).open(starts.within(index), buffer, !cachePolicy.includes(index));
+    }
+
+    long[] keys(int index, BlockBuffer buffer) {
+        return fileOf(index).keys(starts.within(index), buffer, !cachePolicy.includes(index));
     }
 
     @Override
     public ColumnStatistics statistics(int column) {
-        return file.footer().statistics().get(column);
+        return statistics.get(column);
     }
 
     @Override
-    public String digest() {
-        return file.footer().id().hex();
+    public List<Earlier> beginnings() {
+        return beginnings;
+    }
+
+    @Override
+    public List<Run> segments() {
+        return segments;
+    }
+
+    List<Run> segments(Function<Footer, String> digest) {
+        return IntStream.range(0, files.size())
+                .mapToObj(i -> new Run(
+                        digest.apply(files.get(i).footer()),
+                        starts.firstBlock(i),
+                        files.get(i).footer().rows()))
+                .toList();
     }
 
     @Override
     public int checksum(int block) {
-        return file.footer().checksums()[block];
+        return fileOf(block).footer().blocks().cellsChecksum(starts.within(block));
+    }
+
+    private TableFile fileOf(int block) {
+        return files.get(starts.segmentOf(block));
     }
 }

@@ -5,21 +5,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.JsonFile;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.source.StrayFiles;
@@ -31,12 +26,16 @@ import org.slf4j.LoggerFactory;
 public final class SiteStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
+    public static final String APPEND_FLAG = "--append";
+
     private final StoreSettings settings;
 
     private final TableDirectory directory;
     private final VersionArchive archive;
     private final TableImporter importer;
     private final TableRestorer restorer;
+    private final TableAppender appender;
+    private final VersionRecorder recorder;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -44,11 +43,6 @@ public final class SiteStore implements AutoCloseable {
     private final ReentrantLock disks = new ReentrantLock();
 
     private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
-    /** They stay until a first version is served, so that a start that is refused is refused again. */
-    private List<Footer> unlisted = List.of();
-
-    private boolean historyLags;
-    private boolean untidy;
     private boolean closed;
 
     private interface Delivery {
@@ -77,7 +71,7 @@ public final class SiteStore implements AutoCloseable {
                 store.archive.requireUnused();
                 store.publishFirst(firstVersion);
             } else {
-                store.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
+                store.recorder.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
             }
             return store;
         } catch (IOException | RuntimeException e) {
@@ -105,6 +99,8 @@ public final class SiteStore implements AutoCloseable {
         this.archive = new VersionArchive(settings.archiveFolder());
         this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
+        this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
+        this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -128,8 +124,9 @@ public final class SiteStore implements AutoCloseable {
                 .flatMap(publication -> publication.part(dataset).stream())
                 .findAny()
                 .orElseThrow();
+        List<Segment> segments = directory.listOf(part.table()).orElseThrow().segments();
         return Fingerprints.digest(
-                archive.fingerprints(part.table()), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
+                archive.fingerprints(segments), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
     }
 
     /** A restart forgets the pins, so old versions are kept for a while. This says that all the pins are back. */
@@ -137,8 +134,22 @@ public final class SiteStore implements AutoCloseable {
         versions.endGrace();
     }
 
+    /** The current one, and those that jobs may still be using. */
     public int versionsHeld() {
-        return versions.publications().size();
+        return versions.publications().size() - versionsKept();
+    }
+
+    /** The others, which only a repeat would use. */
+    public int versionsKept() {
+        return versions.merelyKept();
+    }
+
+    public void keepOldVersions(int count) {
+        versions.keep(count);
+    }
+
+    public List<DataVersion> versions() {
+        return versions.publications().stream().map(Publication::version).toList();
     }
 
     /** The listener runs on the publisher's thread, once the new version is current. */
@@ -153,14 +164,25 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
+        return publishFolder(folder, drops, false);
+    }
+
+    /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
+    public Published append(Path folder) throws IOException {
+        return publishFolder(folder, DroppedRows.REFUSE, true);
+    }
+
+    private Published publishFolder(Path folder, DroppedRows drops, boolean append) throws IOException {
         disks.lock();
         try {
+            Publication served = versions.publications().getLast();
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
-            archive.requireSchemas(versions.publications().getLast(), delivered, folder);
-            List<DatasetChange> changes = publish(importer -> importer.next(folder), drops);
-            return Published.of(current().version(), changes, delivered, strays);
+            archive.requireSchemas(served, delivered, folder);
+            List<DatasetChange> changes =
+                    publish(importer -> append ? appender.append(folder, served) : importer.next(folder), drops);
+            return Published.of(current().version(), changes, delivered, strays, append);
         } finally {
             disks.unlock();
         }
@@ -200,7 +222,7 @@ public final class SiteStore implements AutoCloseable {
      * rebuilds the table. Cheap enough to ask before every release.
      */
     public boolean intact() {
-        return !directory.hasCorruptBlock() && directory.untouched();
+        return directory.checks().intact();
     }
 
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
@@ -210,11 +232,10 @@ public final class SiteStore implements AutoCloseable {
         }
         try {
             if (!closed && intact()) {
-                untidy |= versions.retireUnpinned();
-                tidy();
+                recorder.tidy(versions.retireUnpinned());
                 noteConfirmation();
                 directory.unmapDropped();
-                directory.scrub(scrubBytes);
+                directory.checks().scrub(scrubBytes);
                 restorer.scrubCopies(versions.parts(), scrubBytes);
             }
         } finally {
@@ -237,7 +258,7 @@ public final class SiteStore implements AutoCloseable {
 
     private void publishFirst(Delivery delivery) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive);
-        unlisted = earlier.footers();
+        recorder.spareUntilServing(earlier.lists());
         publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
     }
 
@@ -248,95 +269,27 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            if (historyLags) {
-                archive.remember(served.getLast());
-            }
-            Map<DatasetName, Part> parts = new HashMap<>();
-            Optional<Publication> last = served.stream().reduce((older, newer) -> newer);
-            last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
-            List<Part> delivered = delivery.to(importer);
-            delivered.forEach(part -> parts.put(part.dataset(), part));
-            Publication next = Publication.of(parts.values(), settings.siteSecret());
-            if (last.isPresent()) {
-                restorer.requireFingerprints(versions.parts(), next);
-                new VersionRule(archive, directory, settings.threshold().getAsInt()).check(last.get(), next);
-            }
-            new CatalogLimit(settings.site(), directory).check(next);
-            List<DatasetChange> changes = DatasetChange.between(last, next, directory, archive);
-            drops.check(changes);
-            for (Part part : delivered) {
-                restorer.keepCopy(part);
-            }
-            if (last.isPresent()
+            recorder.completeHistory();
+            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
+                    .prepare(versions, delivery.to(importer), drops);
+            Publication next = ready.publication();
+            if (!served.isEmpty()
                     && !hasUnconfirmedDatasets()
-                    && parts.size() > last.get().parts().size()) {
+                    && next.parts().size() > served.getLast().parts().size()) {
                 archive.noteUnconfirmedDatasets();
             }
-            commit(next, Duration.ZERO, last.isPresent());
+            recorder.commit(next, Duration.ZERO, !served.isEmpty());
             listeners.forEach(Runnable::run);
-            return changes;
+            return ready.changes();
         } finally {
-            untidy = !closed;
-            tidy();
-            disks.unlock();
-        }
-    }
-
-    private void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
-        for (Publication version : recorded) {
-            for (Part part : version.parts()) {
-                restorer.makeRoom(part.table());
+            try {
+                if (!closed) {
+                    recorder.tidy(true);
+                }
+            } finally {
+                disks.unlock();
             }
         }
-        Publication last = recorded.getLast();
-        try {
-            restorer.restore(last, spares);
-        } catch (ImportException e) {
-            throw archive.cannotRebuild(last.version(), e);
-        }
-        recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
-        commit(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), false);
-        untidy = true;
-        tidy();
-    }
-
-    private void recoverOld(Publication old) {
-        try {
-            if (Publication.of(old.parts(), settings.siteSecret()).equals(old)) {
-                restorer.restore(old, Optional.empty());
-                versions.makeCurrent(old, snapshotOf(old), settings.grace());
-            } else {
-                LOG.warn("Version {} is gone: the site has another secret", old.version());
-            }
-        } catch (IOException e) {
-            LOG.warn("Version {} is gone: {}", old.version(), e.getMessage());
-        }
-    }
-
-    /**
-     * The history follows the list, so that it never names what was not published. The next start or publication completes it.
-     *
-     * @param serving whether another version is current. A start would serve this one, so it then stands unless it is off the list again
-     */
-    private void commit(Publication next, Duration grace, boolean serving) throws IOException {
-        Snapshot snapshot = snapshotOf(next);
-        List<Publication> all = new ArrayList<>(versions.publications());
-        all.removeIf(known -> known.version().equals(next.version()));
-        all.add(next);
-        archive.record(all);
-        try {
-            archive.remember(next);
-            historyLags = false;
-        } catch (IOException e) {
-            if (!serving || takesBackTheList()) {
-                throw e;
-            }
-            LOG.warn("Version {} stands, though the history lacks it for now: {}", next.version(), e.toString());
-            historyLags = true;
-        }
-        versions.makeCurrent(next, snapshot, grace);
-        LOG.info("Serving version {}", next.version());
-        snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
     }
 
     private void noteConfirmation() {
@@ -347,60 +300,6 @@ public final class SiteStore implements AutoCloseable {
             }
         } catch (IOException e) {
             LOG.warn("Could not yet note that a leader knows the site's datasets: {}", e.toString());
-        }
-    }
-
-    private boolean takesBackTheList() throws IOException {
-        try {
-            archive.record(versions.publications());
-            return true;
-        } catch (IOException _) {
-            return archive.publications().equals(versions.publications());
-        }
-    }
-
-    private Snapshot snapshotOf(Publication publication) throws IOException {
-        Map<KeyDigest, Table> keyHashes = new HashMap<>();
-        Map<DatasetName, Table> tables = new HashMap<>();
-        for (Part part : publication.parts()) {
-            TableFile file = directory.find(part.table()).orElseThrow();
-            tables.put(part.dataset(), new MappedTable(settings.site(), part.dataset(), file, part.currencies()));
-            if (!file.footer().keys().equals(KeyDigest.AMBIGUOUS)) {
-                keyHashes.put(
-                        file.footer().keys(),
-                        new MappedTable(
-                                settings.site(), KeyHashes.NAME, importer.keyHashesOf(file, settings.siteSecret())));
-            }
-        }
-        return new Snapshot(publication.version(), tables, keyHashes);
-    }
-
-    /** The list is rewritten before anything is deleted, so that it never names a table that is gone. */
-    private void tidy() {
-        if (!untidy) {
-            return;
-        }
-        try {
-            List<Publication> served = versions.publications();
-            List<Part> parts = versions.parts();
-            Set<TableId> wanted = parts.stream().map(Part::table).collect(Collectors.toCollection(HashSet::new));
-            for (Part part : parts) {
-                Optional<TableFile> file = directory.find(part.table());
-                if (file.isPresent()) {
-                    wanted.add(KeyHashes.idFor(file.get().footer().keys(), settings.siteSecret()));
-                }
-            }
-            if (served.isEmpty()) {
-                unlisted.forEach(footer -> wanted.add(footer.id()));
-            }
-            if (!archive.publications().equals(served)) {
-                archive.record(served);
-            }
-            directory.keepOnly(wanted);
-            archive.keepOnly(parts);
-            untidy = false;
-        } catch (IOException e) {
-            LOG.warn("Could not yet delete what no version needs: {}", e.toString());
         }
     }
 }
