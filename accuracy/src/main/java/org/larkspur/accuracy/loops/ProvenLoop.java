@@ -33,7 +33,7 @@ public final class ProvenLoop {
     private static final double SHARE_OF_ROOM = 1.0 / 16;
 
     /** A digit of the guess costs the sites more than one of those. */
-    private static final double SHARE_FOR_THE_GUESS = 1.0 / 4;
+    private static final double SHARE_FOR_THE_GUESS = 3.0 / 16;
 
     /** A wider tolerance does not loosen them further. */
     private static final double WIDEST_TOLERANCE = 1e-9;

@@ -93,7 +93,7 @@ record FoldedView(
             DerivedTable source = base.orElse(whole);
             ColumnView view = (base.isPresent() ? innermost : ComputedView.ofItself(expr)).view();
             double[] noPivots = new double[RowPanel.strideFor(source.cols())];
-            return of(source, view, noPivots, _ -> true, new Operand.Derived(whole, Splitter.range(0, expr.cols())));
+            return of(source, view, noPivots, _ -> true, new Operand.Derived(expr, whole));
         });
     }
 

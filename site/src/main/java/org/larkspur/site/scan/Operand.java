@@ -181,24 +181,25 @@ sealed interface Operand {
         }
     }
 
-    record Derived(DerivedTable table, int[] columns) implements Direct {
+    record Derived(RowExpr expr, DerivedTable table) implements Direct {
         @Override
         public int cols() {
-            return columns.length;
+            return expr.cols();
         }
 
         @Override
         public Derived select(int[] chosen) {
+            RowExpr some = expr.select(chosen);
             return new Derived(
-                    table, Arrays.stream(chosen).map(column -> columns[column]).toArray());
+                    some, new DerivedTable(RowFormula.ofAnyWidth(some).orElseThrow(), table.tables()));
         }
 
         @Override
         public double times(Tile tile, int i, double[] weights) {
-            RowPanel panel = tile.panel(table);
+            RowPanel panel = tile.panelWithRow(table, i);
             double score = 0;
             for (int column = 0; column < weights.length; column++) {
-                score += panel.get(tile.panelRows().list()[i], columns[column]) * weights[column];
+                score += panel.get(tile.panelRows().list()[i], column) * weights[column];
             }
             return score;
         }
@@ -209,7 +210,7 @@ sealed interface Operand {
             return (tile, col) -> {
                 RowPanel panel = tile.panel(table);
                 for (int i = 0; i < tile.count(); i++) {
-                    column[i] = panel.get(tile.panelRows().list()[i], columns[col]);
+                    column[i] = panel.get(tile.panelRows().list()[i], col);
                 }
                 return column;
             };

@@ -82,6 +82,10 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
         if (expr.cols() < FEWEST_COLUMNS || expr.cols() > MOST_COLUMNS) {
             return Optional.empty();
         }
+        return ofAnyWidth(expr);
+    }
+
+    static Optional<RowFormula> ofAnyWidth(RowExpr expr) {
         return isCellwise(expr)
                 ? Optional.ofNullable(KNOWN.get(expr.lineage(), _ -> new Compiler().compile(expr)))
                 : Optional.empty();
@@ -91,7 +95,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
         return RowExpr.inputsFirst(List.of(expr)).stream().map(RowExpr::op).allMatch(RowFormula::isCellwise);
     }
 
-    private static boolean isCellwise(RowOp op) {
+    static boolean isCellwise(RowOp op) {
         return op instanceof RowOp.Source
                 || op instanceof RowOp.Constant
                 || op instanceof RowOp.Select

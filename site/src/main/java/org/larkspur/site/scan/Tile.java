@@ -112,6 +112,14 @@ public final class Tile {
         return cache.derived(table).panel(cache, members.bits());
     }
 
+    /** With at least the tile's i-th row. */
+    RowPanel panelWithRow(DerivedTable table, int i) {
+        long[] one = new long[WORDS];
+        int row = members.list()[i];
+        one[row / Long.SIZE] = 1L << (row % Long.SIZE);
+        return cache.derived(table).panel(cache, one);
+    }
+
     /** True only if all the table's cells on these rows are in the safe range. */
     boolean inSafeRange(DerivedTable table) {
         DerivedPanel derived = cache.derived(table);
