@@ -219,7 +219,7 @@ public final class Bilinear {
             Block block = blocks.get(b);
             TableKey key = block.needs.key();
             if (key.left().cols() > 1 && key.left().equals(key.right())) {
-                if (Math.min(leftCols, rightCols) > NARROW) {
+                if (!(key.left().op() instanceof RowOp.Source) || Math.min(leftCols, rightCols) > NARROW) {
                     return Optional.empty();
                 }
                 split.products.add(new Patch(b, key, block.first(), block.second()));

@@ -1,5 +1,7 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -15,6 +18,7 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.AuditSample;
@@ -29,6 +33,7 @@ import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.store.ColumnSets;
 import org.larkspur.site.store.Table;
 
 /**
@@ -119,30 +124,56 @@ public final class MomentService {
     }
 
     private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {
-        ProductTable source = ProductTable.of(request, product).orElse(null);
-        if (source == null || product.factor().cols() > MOST_FACTOR_COLUMNS || uses(product, RowOp.Keep.class)) {
+        Optional<ColumnView> left = ColumnView.of(product.left()).filter(view -> view.isFaithful(request));
+        Optional<ColumnView> right = ColumnView.of(product.right()).filter(view -> view.isFaithful(request));
+        Set<DatasetName> datasets = RowExpr.datasetsOf(List.of(product.left(), product.right()));
+        if (left.isEmpty()
+                || right.isEmpty()
+                || datasets.size() != 1
+                || product.factor().cols() > MOST_FACTOR_COLUMNS
+                || uses(product, RowOp.Keep.class)) {
             return Optional.empty();
         }
-        var moments = new Fragment.Moments(product.cohort(), source.columns(), source.columns(), product.weight());
+        DatasetName dataset = datasets.iterator().next();
+        Table rows = request.table(dataset);
+        int[] columns = columnsToSquare(left.get(), right.get(), rows.cols());
+        RowExpr all = RowExpr.source(dataset, rows.cols());
+        RowExpr source = columns.length == rows.cols() ? all : all.select(columns);
+        var moments = new Fragment.Moments(product.cohort(), source, source, product.weight());
         if (!fits(moments)) {
             return Optional.empty();
         }
-        // Each job may compute columns of its own. If their tables do not all fit, passes cost less than building them
-        // anew.
-        Optional<KeptTable> table =
-                source.stored() ? Optional.of(table(request, moments)) : tables.ready(keyOf(request, moments));
-        return table.flatMap(KeptTable::whole)
+        return table(request, moments)
+                .whole()
                 .filter(AuditedTable::inRange)
-                .map(whole ->
-                        new KeptProduct(whole, auditSample(request, moments, whole), source.rows(), source.left()))
+                .map(whole -> new KeptProduct(
+                        whole,
+                        auditSample(request, moments, whole),
+                        row -> rows.uncheckedRow(row, columns),
+                        among(columns, left.get())))
                 .flatMap(kept -> {
                     try {
-                        return kept.times(source.right(), product.factor(), request.rules());
+                        return kept.times(among(columns, right.get()), product.factor(), request.rules());
                     } catch (InternalError | IndexOutOfBoundsException damaged) {
                         // A row of the sample could not be read or decoded. A pass will mark the table as corrupt.
                         return Optional.empty();
                     }
                 });
+    }
+
+    /** All the dataset's, whose table serves every other view of it, unless these views read only a few. */
+    private static int[] columnsToSquare(ColumnView left, ColumnView right, int cols) {
+        BitSet read = ColumnSets.of(left.columns());
+        read.or(ColumnSets.of(right.columns()));
+        return (!read.isEmpty() && ColumnSets.areFew(read, cols) ? read.stream() : IntStream.range(0, cols)).toArray();
+    }
+
+    /** The view, with its columns numbered by their places in that ascending list. */
+    private static ColumnView among(int[] columns, ColumnView view) {
+        int[] places = Arrays.stream(view.columns())
+                .map(col -> col == ColumnView.CONSTANT ? col : Arrays.binarySearch(columns, col))
+                .toArray();
+        return new ColumnView(view.dataset(), places, view.shifts(), view.scales(), view.exact(), view.rescaled());
     }
 
     private boolean fits(Fragment.Moments moments) {

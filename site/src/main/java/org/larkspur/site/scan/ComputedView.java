@@ -37,11 +37,6 @@ public record ComputedView(RowExpr base, ColumnView view) {
                 : ofItself(expr);
     }
 
-    /** Whether each cell of the operator's result needs only one cell of each input, and nothing but the row. */
-    public static boolean isCellwise(RowOp op) {
-        return RowFormula.isCellwise(op);
-    }
-
     static ComputedView ofItself(RowExpr expr) {
         return over(expr, List.of(), expr).orElseThrow();
     }
