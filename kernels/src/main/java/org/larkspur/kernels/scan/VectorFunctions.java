@@ -4,6 +4,7 @@ import static org.larkspur.kernels.scan.Lanes.LANES;
 import static org.larkspur.kernels.scan.Lanes.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
@@ -29,7 +30,8 @@ public final class VectorFunctions {
             case COS -> cos(in, out, count);
             case TANH -> tanh(in, out, count);
             case SIGMOID -> sigmoid(in, out, count);
-            case NOT, SIGN, IS_NAN -> classify(function, in, out, count);
+            case NOT, SIGN -> classify(function, in, out, count);
+            case IS_NAN -> isNaN(in, out, count);
             default -> mapByDefinition(function, in, out, count);
         }
     }
@@ -44,17 +46,17 @@ public final class VectorFunctions {
 
     /** Whether each of the first {@code count} magnitudes is zero, or from {@code least} to just under {@code greatest}. */
     public static boolean allZeroOrWithin(double[] values, int count, double least, double greatest) {
-        DoubleVector low = DoubleVector.broadcast(SPECIES, least);
-        DoubleVector high = DoubleVector.broadcast(SPECIES, greatest);
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector outside = zero;
+        // Magnitudes are in the order of their bits, so a difference's sign tells which is the greater.
+        LongVector low = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(least));
+        LongVector high = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(greatest) - 1);
+        LongVector zero = LongVector.zero(LongVector.SPECIES_PREFERRED);
+        LongVector outside = zero;
         int whole = SPECIES.loopBound(count);
         for (int i = 0; i < whole; i += LANES) {
-            DoubleVector size = at(values, i).abs();
-            outside =
-                    outside.add(size.blend(zero, size.blend(high, size.lt(low)).compare(VectorOperators.LT, high)));
+            LongVector size = at(values, i).abs().reinterpretAsLongs();
+            outside = size.sub(low).and(zero.sub(size)).or(high.sub(size)).or(outside);
         }
-        boolean all = outside.reduceLanes(VectorOperators.ADD) == 0;
+        boolean all = outside.reduceLanes(VectorOperators.OR) >= 0;
         for (int i = whole; i < count; i++) {
             all &= values[i] == 0 || (Math.abs(values[i]) >= least && Math.abs(values[i]) < greatest);
         }
@@ -85,7 +87,13 @@ public final class VectorFunctions {
 
     public static void zip(BinaryOp function, double[] left, double[] right, double[] out, int count) {
         switch (function) {
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MIN, MAX -> arithmetic(function, left, right, out, count);
+            case ADD -> add(left, right, out, count);
+            case SUBTRACT -> subtract(left, right, out, count);
+            case MULTIPLY -> multiply(left, right, out, count);
+            case DIVIDE -> divide(left, right, out, count);
+            case MIN -> min(left, right, out, count);
+            case MAX -> max(left, right, out, count);
+
             case LESS, LESS_OR_EQUAL, EQUAL, NOT_EQUAL -> compare(function, left, right, out, count);
             case GREATER -> compare(BinaryOp.LESS, right, left, out, count);
             case GREATER_OR_EQUAL -> compare(BinaryOp.LESS_OR_EQUAL, right, left, out, count);
@@ -130,6 +138,23 @@ public final class VectorFunctions {
     public static void choose(double[] condition, double[] ifTrue, double[] ifFalse, double[] out, int count) {
         for (int i = 0; i < count; i += LANES) {
             at(ifTrue, i).blend(at(ifFalse, i), at(condition, i).eq(0)).intoArray(out, i);
+        }
+    }
+
+    /** {@code filling} where a cell is NaN, and the cell elsewhere. */
+    public static void fillGaps(double[] cells, double[] filling, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector cell = at(cells, i);
+            at(filling, i).blend(cell, cell.eq(cell)).intoArray(out, i);
+        }
+    }
+
+    private static void isNaN(double[] in, double[] out, int count) {
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector x = at(in, i);
+            one.blend(zero, x.eq(x)).intoArray(out, i);
         }
     }
 
@@ -188,9 +213,7 @@ public final class VectorFunctions {
             DoubleVector x = at(in, i);
             switch (function) {
                 case NOT -> zero.blend(one, x.eq(zero)).intoArray(out, i);
-                case SIGN ->
-                    x.blend(one, zero.lt(x)).blend(one.neg(), x.lt(zero)).intoArray(out, i);
-                default -> one.blend(zero, x.eq(x)).intoArray(out, i);
+                default -> x.blend(one, zero.lt(x)).blend(one.neg(), x.lt(zero)).intoArray(out, i);
             }
         }
     }
@@ -220,18 +243,39 @@ public final class VectorFunctions {
         }
     }
 
-    private static void arithmetic(BinaryOp function, double[] left, double[] right, double[] out, int count) {
+    private static void add(double[] left, double[] right, double[] out, int count) {
         for (int i = 0; i < count; i += LANES) {
-            DoubleVector x = at(left, i);
-            DoubleVector y = at(right, i);
-            switch (function) {
-                case ADD -> x.add(y).intoArray(out, i);
-                case SUBTRACT -> x.sub(y).intoArray(out, i);
-                case MULTIPLY -> x.mul(y).intoArray(out, i);
-                case DIVIDE -> x.div(y).intoArray(out, i);
-                case MIN -> x.min(y).intoArray(out, i);
-                default -> x.max(y).intoArray(out, i);
-            }
+            at(left, i).add(at(right, i)).intoArray(out, i);
+        }
+    }
+
+    private static void subtract(double[] left, double[] right, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(left, i).sub(at(right, i)).intoArray(out, i);
+        }
+    }
+
+    private static void multiply(double[] left, double[] right, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(left, i).mul(at(right, i)).intoArray(out, i);
+        }
+    }
+
+    private static void divide(double[] left, double[] right, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(left, i).div(at(right, i)).intoArray(out, i);
+        }
+    }
+
+    private static void min(double[] left, double[] right, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(left, i).min(at(right, i)).intoArray(out, i);
+        }
+    }
+
+    private static void max(double[] left, double[] right, double[] out, int count) {
+        for (int i = 0; i < count; i += LANES) {
+            at(left, i).max(at(right, i)).intoArray(out, i);
         }
     }
 

@@ -46,7 +46,7 @@ public final class BufferNeeds {
     void add(Operand operand) {
         switch (operand) {
             case Operand.Gathered gathered -> read(gathered.table());
-            case Operand.Derived whole -> add(whole.table());
+            case Operand.Derived whole -> tables.addAll(whole.table().tables().values());
             case Operand.Computed _ -> {}
         }
     }

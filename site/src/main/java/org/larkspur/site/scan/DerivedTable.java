@@ -63,6 +63,10 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
             Arrays.setAll(sources, i -> code[i] instanceof Instruction.Read read ? tables.get(read.dataset()) : null);
         }
 
+        boolean reads(DerivedTable table) {
+            return DerivedTable.this.equals(table);
+        }
+
         /** The tile's i-th row, at the start of an array that is for reading only, until the next call. */
         public double[] row(Tile tile, int i) {
             return rows(tile::cells, tile.panelRows().list(), i, 1);
@@ -94,6 +98,9 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                                 registers[step.ifFalse()],
                                 out,
                                 count * step.cols());
+                    case Instruction.FillGaps step ->
+                        VectorFunctions.fillGaps(
+                                registers[step.in()], registers[step.filling()], out, count * step.cols());
                     case Instruction.Join step -> join(step, count, out);
                     case Instruction.Read step -> {
                         TileRows cells = stored.apply(sources[i]);

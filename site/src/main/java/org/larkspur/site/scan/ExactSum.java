@@ -73,6 +73,7 @@ final class ExactSum implements Summation {
     public long bytesPerAccumulator() {
         return CellEvidence.mostBytes(rules) * cells.length
                 + Variety.mostBytes(rules) * judgedColumns()
+                + wide.bytesOfColumns()
                 + 3L * Tile.ROWS * Double.BYTES;
     }
 

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
 /** Columns whose values an accumulator needs, on every tile, in an array. */
@@ -36,8 +35,13 @@ sealed interface Operand {
         };
     }
 
-    /** Likewise, but a column at a time, which needs room for one column only. */
+    /** Likewise, but a column at a time, which mostly needs room for one column only. */
     Columns bindColumns(RowProgram.Frame frame);
+
+    /** The heap that {@link #bindColumns} takes beyond that. */
+    default long bytesOfColumns() {
+        return 0;
+    }
 
     interface Columns {
         /** The array is good until the next call. */
@@ -196,24 +200,22 @@ sealed interface Operand {
 
         @Override
         public double times(Tile tile, int i, double[] weights) {
-            RowPanel panel = tile.panelWithRow(table, i);
+            double[] cells = tile.readerOf(table).row(tile, i);
             double score = 0;
             for (int column = 0; column < weights.length; column++) {
-                score += panel.get(tile.panelRows().list()[i], column) * weights[column];
+                score += cells[column] * weights[column];
             }
             return score;
         }
 
         @Override
+        public long bytesOfColumns() {
+            return table.bytesPerReader() + (long) Double.BYTES * Tile.ROWS * cols();
+        }
+
+        @Override
         public Columns bindColumns(RowProgram.Frame frame) {
-            double[] column = new double[Tile.ROWS];
-            return (tile, col) -> {
-                RowPanel panel = tile.panel(table);
-                for (int i = 0; i < tile.count(); i++) {
-                    column[i] = panel.get(tile.panelRows().list()[i], col);
-                }
-                return column;
-            };
+            return new DerivedColumns(table);
         }
 
         @Override

@@ -60,6 +60,9 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
 
         record Choose(int cols, int condition, int ifTrue, int ifFalse) implements Instruction {}
 
+        /** The commonest choice: another value where a cell is missing. */
+        record FillGaps(int cols, int in, int filling) implements Instruction {}
+
         /** @param places for each part, where its columns go */
         record Join(int cols, int[] parts, Runs[] places) implements Instruction {}
     }
@@ -95,7 +98,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
         return RowExpr.inputsFirst(List.of(expr)).stream().map(RowExpr::op).allMatch(RowFormula::isCellwise);
     }
 
-    static boolean isCellwise(RowOp op) {
+    private static boolean isCellwise(RowOp op) {
         return op instanceof RowOp.Source
                 || op instanceof RowOp.Constant
                 || op instanceof RowOp.Select
@@ -211,8 +214,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
                             cols, source.dataset(), Runs.of(columns.stream().mapToInt(Column::index)));
                 case RowOp.Unary(UnaryOp function) -> new Instruction.Unary(cols, function, input(columns, 0));
                 case RowOp.Binary(BinaryOp function) -> binary(function, input(columns, 0), columns);
-                case RowOp.Choose _ ->
-                    new Instruction.Choose(cols, input(columns, 0), input(columns, 1), input(columns, 2));
+                case RowOp.Choose _ -> choice(columns);
                 default ->
                     new Instruction.Fill(
                             cols,
@@ -221,6 +223,15 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
                                             cell -> columns.get(cell % cols).constant())
                                     .toArray());
             };
+        }
+
+        private Instruction choice(List<Column> columns) {
+            List<Column> tests = inputs(columns, 0);
+            boolean fills = tests.stream().allMatch(test -> test.node().op().equals(new RowOp.Unary(UnaryOp.IS_NAN)))
+                    && inputs(tests, 0).equals(inputs(columns, 2));
+            return fills
+                    ? new Instruction.FillGaps(columns.size(), input(columns, 2), input(columns, 1))
+                    : new Instruction.Choose(columns.size(), input(columns, 0), input(columns, 1), input(columns, 2));
         }
 
         private Instruction binary(BinaryOp function, int left, List<Column> columns) {

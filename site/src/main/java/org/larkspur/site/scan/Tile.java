@@ -108,16 +108,8 @@ public final class Tile {
         return panel(view.source(), view.needed());
     }
 
-    RowPanel panel(DerivedTable table) {
-        return cache.derived(table).panel(cache, members.bits());
-    }
-
-    /** With at least the tile's i-th row. */
-    RowPanel panelWithRow(DerivedTable table, int i) {
-        long[] one = new long[WORDS];
-        int row = members.list()[i];
-        one[row / Long.SIZE] = 1L << (row % Long.SIZE);
-        return cache.derived(table).panel(cache, one);
+    DerivedTable.Reader readerOf(DerivedTable table) {
+        return cache.readerOf(table);
     }
 
     /** True only if all the table's cells on these rows are in the safe range. */

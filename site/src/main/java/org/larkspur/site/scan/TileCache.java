@@ -15,7 +15,7 @@ import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
 final class TileCache implements AutoCloseable {
-    /** A job and two perturbed runs may each have a table, and one is for a fallback. */
+    /** A job and two perturbed runs may each have a table, and one is to spare. */
     static final int DERIVED_PANELS = 4;
 
     private final DiskWatch disks;
@@ -28,6 +28,7 @@ final class TileCache implements AutoCloseable {
     private final PanelRows firstRows = new PanelRows(Tile.ROWS);
     private final RowNoise noise = new RowNoise();
     private Map<Table, BitSet> expected = Map.of();
+    private DerivedTable.Reader ofRows;
     private int inUse;
     private int block;
     private int first;
@@ -104,6 +105,7 @@ final class TileCache implements AutoCloseable {
             slot.endBlock();
         }
         derived.forEach(DerivedPanel::letGo);
+        ofRows = null;
         meter.read(bytes, cells, copyNanos());
         inUse = 0;
         expected = Map.of();
@@ -147,6 +149,14 @@ final class TileCache implements AutoCloseable {
             case PanelSource.Stored(Table table) -> rows(table).panel(columns, members);
             case DerivedTable table -> derived(table).panel(this, members);
         };
+    }
+
+    /** For single rows. It lasts until another table's is asked for. */
+    DerivedTable.Reader readerOf(DerivedTable table) {
+        if (ofRows == null || !ofRows.reads(table)) {
+            ofRows = table.new Reader();
+        }
+        return ofRows;
     }
 
     DerivedPanel derived(DerivedTable table) {

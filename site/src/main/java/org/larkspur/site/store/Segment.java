@@ -24,8 +24,8 @@ record Segment(SegmentId id, long rows, long firstKey, long lastKey, BigInteger 
      * segments however they arrived, and 500 million rows need under 900 files ({@code journal/1730}).
      */
     static long capacity(long firstRow, int cols) {
-        return Long.highestOneBit(
-                Math.max(firstRow / SHARE_OF_EARLIER_ROWS, Math.max(FEWEST_ROWS, FEWEST_CELLS / (cols + CELLS_FOR_A_KEY))));
+        return Long.highestOneBit(Math.max(
+                firstRow / SHARE_OF_EARLIER_ROWS, Math.max(FEWEST_ROWS, FEWEST_CELLS / (cols + CELLS_FOR_A_KEY))));
     }
 
     static Segment parse(String line) {
@@ -43,4 +43,4 @@ record Segment(SegmentId id, long rows, long firstKey, long lastKey, BigInteger 
         return id.hex() + " " + rows + " " + firstKey + " " + lastKey + " " + keySum + " " + fingerprintSum + "\n";
     }
 }
-//IMP
+// IMP
