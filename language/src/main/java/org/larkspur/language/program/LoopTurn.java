@@ -17,14 +17,15 @@ import org.larkspur.language.value.Central;
  * The steps of a script's only loop, as formulas. They are the statements after its last test, and a turn runs all or none of them.
  *
  * @param variables those that the steps assign
+ * @param tests what must all hold for the steps to run
  * @param lines those of the steps
  */
-record LoopTurn(List<Variable> variables, Set<Integer> lines) {
+record LoopTurn(List<Variable> variables, List<TurnValue> tests, Set<Integer> lines) {
     private static final int MOST_INSTRUCTIONS = 200;
     private static final int LARGEST_FORMULA = 1000;
 
     /** @param leaves whether the script may read it after the loop */
-    record Variable(Formula before, Formula after, boolean leaves) {}
+    record Variable(TurnValue before, TurnValue after, boolean leaves) {}
 
     /** Empty unless the loop is entered at most once, writes no output, and hands on nothing but those variables. */
     static Optional<LoopTurn> of(Program program) {
@@ -50,16 +51,17 @@ record LoopTurn(List<Variable> variables, Set<Integer> lines) {
     private static Optional<LoopTurn> of(Routine routine, int top, int repeat) {
         Instruction[] code = routine.code();
         int end = code[repeat - 1] instanceof Instruction.Jump(int target) && target == repeat ? repeat - 1 : repeat;
-        int first = end;
-        while (!(code[first - 1] instanceof Instruction.Branch)) {
-            first--;
-        }
-        Map<Integer, Formula> before = new HashMap<>();
+        int first = 1
+                + IntStream.range(top, end)
+                        .filter(at -> code[at] instanceof Instruction.Branch)
+                        .max()
+                        .orElseThrow();
+        Map<Integer, TurnValue> before = new HashMap<>();
         Set<Integer> counters = new HashSet<>();
         for (int at = top; at < end; at++) {
             boolean plain = switch (code[at]) {
                 case Instruction.Store(int slot) -> {
-                    before.put(slot, Formula.unknown());
+                    before.put(slot, TurnValue.unknown());
                     yield at < first
                             ? counters.add(slot) && !routine.live()[repeat + 1].get(slot)
                             : !counters.contains(slot);
@@ -83,50 +85,56 @@ record LoopTurn(List<Variable> variables, Set<Integer> lines) {
                 Set.copyOf(Arrays.stream(routine.lines(), first, end).boxed().toList());
         boolean sharesALine = IntStream.concat(IntStream.range(0, top), IntStream.range(repeat + 1, code.length - 1))
                 .anyMatch(at -> lines.contains(routine.lines()[at]));
-        return assigned(routine, first, end, before)
+        List<TurnValue> tests = new ArrayList<>();
+        return assigned(routine, top, first, before, tests)
+                .flatMap(_ -> assigned(routine, first, end, before, new ArrayList<>()))
                 .filter(_ -> !sharesALine)
                 .map(after -> new LoopTurn(
                         after.keySet().stream()
                                 .map(slot -> new Variable(
                                         before.get(slot), after.get(slot), routine.live()[repeat + 1].get(slot)))
                                 .toList(),
+                        tests,
                         lines));
     }
 
-    private static Optional<Map<Integer, Formula>> assigned(
-            Routine routine, int first, int end, Map<Integer, Formula> before) {
-        Map<Integer, Formula> after = new HashMap<>();
-        List<Formula> stack = new ArrayList<>();
+    /** @param stack is left with the condition of each branch */
+    private static Optional<Map<Integer, TurnValue>> assigned(
+            Routine routine, int first, int end, Map<Integer, TurnValue> before, List<TurnValue> stack) {
+        Map<Integer, TurnValue> after = new HashMap<>();
         for (int at = first; at < end; at++) {
             switch (routine.code()[at]) {
                 case Instruction.Store(int slot) -> after.put(slot, stack.removeLast());
                 case Instruction.Load(int slot) ->
-                    stack.add(after.getOrDefault(slot, before.getOrDefault(slot, Formula.FIXED)));
+                    stack.add(after.getOrDefault(slot, before.getOrDefault(slot, TurnValue.FIXED)));
                 case Instruction.Apply apply -> {
-                    List<Formula> operands = stack.subList(stack.size() - apply.positions().length, stack.size());
-                    Formula result = applied(apply, List.copyOf(operands), routine.code()[at - 1], routine.lines()[at]);
+                    List<TurnValue> operands = stack.subList(stack.size() - apply.positions().length, stack.size());
+                    TurnValue result =
+                            applied(apply, List.copyOf(operands), routine.code()[at - 1], routine.lines()[at]);
                     if (result.size > LARGEST_FORMULA) {
                         return Optional.empty();
                     }
                     operands.clear();
                     stack.add(result);
                 }
-                default -> stack.add(Formula.FIXED);
+                case Instruction.Branch _ -> {}
+                default -> stack.add(TurnValue.FIXED);
             }
         }
         return Optional.of(after);
     }
 
-    private static Formula applied(Instruction.Apply apply, List<Formula> operands, Instruction previous, int line) {
+    private static TurnValue applied(
+            Instruction.Apply apply, List<TurnValue> operands, Instruction previous, int line) {
         if (!Arrays.equals(
                 apply.positions(), IntStream.range(0, operands.size()).toArray())) {
-            return Formula.unknown();
+            return new TurnValue("with named operands", operands, line);
         }
         boolean squares = apply.builtin().name().equals("^")
                 && previous instanceof Instruction.Push(Central power)
                 && power.number() == 2;
         return squares
-                ? new Formula("*", List.of(operands.getFirst(), operands.getFirst()), line)
-                : new Formula(apply.builtin().name(), operands, line);
+                ? new TurnValue("*", List.of(operands.getFirst(), operands.getFirst()), line)
+                : new TurnValue(apply.builtin().name(), operands, line);
     }
 }
