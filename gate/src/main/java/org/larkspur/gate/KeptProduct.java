@@ -6,8 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.LongFunction;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
@@ -28,13 +28,13 @@ public final class KeptProduct {
 
     private final AuditedTable whole;
     private final AuditSample auditSample;
-    private final LongFunction<double[]> rows;
+    private final IntFunction<double[]> rows;
     private final ColumnView left;
     private final int[] leftCols;
     private final Probe[] probes;
 
-    /** @param rows the cells of the row at a position */
-    public KeptProduct(AuditedTable whole, AuditSample auditSample, LongFunction<double[]> rows, ColumnView left) {
+    /** @param rows the cells of the sample's row at an index */
+    public KeptProduct(AuditedTable whole, AuditSample auditSample, IntFunction<double[]> rows, ColumnView left) {
         this.whole = whole;
         this.auditSample = auditSample;
         this.rows = rows;
@@ -104,7 +104,7 @@ public final class KeptProduct {
         row[whole.side().ones()] = 1;
         int count = auditSample.rows().length;
         for (int w = 0; w < count; w++) {
-            read(auditSample.rows()[w], row);
+            System.arraycopy(rows.apply(w), 0, row, 0, whole.side().ones());
             for (int p = 0; p < probes.length; p++) {
                 cells[p] = row[probes[p].col()];
             }
@@ -142,9 +142,5 @@ public final class KeptProduct {
                         byRange,
                         Math.abs(auditSample.centre()[col] - probe.shift())
                                 + auditSample.radius() * auditSample.unit()[col]);
-    }
-
-    private void read(long position, double[] into) {
-        System.arraycopy(rows.apply(position), 0, into, 0, whole.side().ones());
     }
 }

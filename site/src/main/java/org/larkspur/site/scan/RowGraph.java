@@ -144,7 +144,7 @@ final class RowGraph {
         boolean few = node.op() instanceof RowOp.Select
                 && ColumnSets.areFew(selected.get(node.input(0)), node.input(0).cols());
         return few
-                ? RowFormula.evenIfNarrow(node)
+                ? RowFormula.ofAnyWidth(node)
                         .filter(RowFormula::isRepeatable)
                         .map(formula -> DerivedTable.of(formula, node, request))
                 : Optional.empty();

@@ -108,8 +108,8 @@ public final class Tile {
         return panel(view.source(), view.needed());
     }
 
-    RowPanel panel(DerivedTable table) {
-        return cache.derived(table).panel(cache, members.bits());
+    DerivedTable.Reader readerOf(DerivedTable table) {
+        return cache.readerOf(table);
     }
 
     /** True only if all the table's cells on these rows are in the safe range. */
