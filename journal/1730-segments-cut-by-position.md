@@ -19,7 +19,17 @@ would be a small lender's whole book. Growing sizes give 58 files for 235,000 ro
 
 Method: the tape book from Parquet, on four cores of a busy machine, timed around `SiteStore`. The month is 2%.
 
-@TABLE@
+| Three runs each | Seconds | MB written, without the 72 of unpacking the Parquet reader |
+|---|---|---|
+| A lender, 235,296 by 400 and three labels: import, as one file of plain rows | 8.0 to 8.4 | 1,570 |
+| Import, as compressed segments | 5.1 to 6.1 | 220 |
+| Append | 2.4 to 3.2 | 9 |
+| A partner, a million rows: import, as one file | 3.7 to 4.2 | 706 |
+| Import, as segments | 3.2 to 3.5 | 129 |
+| Append, all through the table | 2.9 to 4.0 | 133 |
+
+The lender's append writes 4% of an import, but takes half its time. About two seconds of that start the reader's process, whatever the file's size.
+The import has twice the CPU time that it had, since compressing takes about half, so the cores gain less than their number.
 
 ## What went with it
 
