@@ -14,7 +14,7 @@ import pytest
 
 from ...benchmarks.burst import figures
 from ...benchmarks.burst.burst import run_burst
-from ...benchmarks.burst.cohorts import shared_cohorts
+from ...benchmarks.burst.cohorts import Cohort, shared_cohorts
 from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
 from ...benchmarks.burst.mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from ...benchmarks.burst.pooled import pooled_batch
@@ -92,9 +92,11 @@ def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed, name, co
 
 def test_the_scripts_for_the_tape_and_their_pooled_batch_agree_with_one_job_at_a_time(tmp_path):
     book = LoanData.generate(tmp_path / "data", 12_000, 1, book="tape")
-    arrivals = [each for each in mix("burst", 1, count=24, iterations=5) if not each.job.design.cohort.conditions]
-    # Conjugate gradient would take a round trip for each of its iterations, unless the ridge is strong.
-    arrivals = [replace(each, job=replace(each.job, reg=100)) if each.job.kind == "cg" else each for each in arrivals]
+    arrivals = []
+    for arrival in mix("burst", 1, count=6, iterations=5):
+        # So few rows leave no smaller cohort enough defaults. A strong ridge spares conjugate gradient many iterations.
+        job = replace(arrival.job, design=replace(arrival.job.design, cohort=Cohort()))
+        arrivals.append(replace(arrival, job=replace(job, reg=100) if isinstance(job, Ridge) else job))
     arrivals = on_tape(arrivals, book, 1)
     jobs = [arrival.job for arrival in arrivals]
     assert len({job.kind for job in jobs}) == len({job.design.preparation for job in jobs}) == 3

@@ -147,7 +147,7 @@ final class SubtotalSearch {
         OptionalLong throughout = column.cuts.stream()
                 .flatMapToLong(cut -> cut.firstLine(column.repeats).stream())
                 .findFirst();
-        return throughout.isEmpty() && column.leastChance * stretches < FALSE_ALARMS
+        return throughout.isEmpty() && column.leastChance * Math.max(1, stretches) < FALSE_ALARMS
                 ? OptionalLong.of(column.lineOfLeast)
                 : throughout;
     }

@@ -168,6 +168,12 @@ class SubtotalsTest {
         assertThat(Export.in(folder).rows()).hasSize(120);
     }
 
+    @Test
+    void aFileWithoutRowsHasNoSubtotals() throws IOException {
+        Export.write(folder.resolve("loans.csv"), "amount,rate\n");
+        assertThat(Export.in(folder).rows()).isEmpty();
+    }
+
     private List<Double> loans(int count) {
         return new ArrayList<>(random.doubles(count, 500, 9000).boxed().toList());
     }
