@@ -40,7 +40,7 @@ public final class JavaCommand {
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=inline,jdk.internal.foreign.AbstractMemorySegmentImpl::asSlice*",
             "-XX:CompileCommand=inline,jdk.internal.foreign.NativeMemorySegmentImpl::dup",
-            "-XX:CompileCommand=inline,org.larkspur.kernels.path.BatchProducts::addBlock",
+            "-XX:CompileCommand=inline,org.larkspur.kernels.path.BatchProducts::block",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.Lanes::*",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.*::at",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.RowPanel::window",
@@ -83,7 +83,10 @@ public final class JavaCommand {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         List<String> flags = nodeFlags();
-        flags.addAll(CoordinatorHeap.flags(memory, operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS")));
+        flags.addAll(CoordinatorHeap.flags(
+                memory,
+                Runtime.getRuntime().availableProcessors(),
+                operatorFlags("LARKSPUR_COORDINATOR_JAVA_OPTIONS")));
         return command(flags, "coordinator", "org.larkspur.coordinator.CoordinatorMain", file);
     }
 
