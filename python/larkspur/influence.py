@@ -50,7 +50,7 @@ def leave_one_lender_out(
     snapshot = Snapshot(client)
     selection = Selection(snapshot.catalog, X, where)
     holders = [selection.sites(variable) for variable in [selection.variable(y), *selection.variables(columns, but=[y])]]
-    lenders = sorted(max(holders, key=len))
+    lenders = sorted(sorted(holders, key=len)[-1])
     if len(lenders) < 2 or selection.holdings != selection.dataset.federation_map:
         raise ValueError("these rows lie at one site, so none can be left out")
     estimators: dict[str, Any] = {}

@@ -72,8 +72,8 @@ class GridSearchCV(_Search):
     def _search(self, model: LinearModel, fit: Fit, columns: Columns) -> tuple[LinearModel, Columns]:
         _arguments.one_of("scoring", self.scoring, (None, _loss_name(model)))
         grid = self._candidates()
-        given = [unfitted(model).set_params(**params)._arguments() for params in grid]
-        args = {plural: _dml.numbers(float(one.get(name, 0)) for one in given) for name, plural in PENALTIES.items()}
+        given: list[Mapping[str, Any]] = [unfitted(model).set_params(**params)._arguments() for params in grid]
+        args = {plural: _dml.numbers(one.get(name, 0) for one in given) for name, plural in PENALTIES.items()}
         self._select(model, fit, {"folds": folds_of(self.cv, self.seed), **args})
         scores = -self.result_["losses"]
         means = scores.mean(axis=1)

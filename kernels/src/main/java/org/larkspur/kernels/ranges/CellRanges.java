@@ -10,7 +10,8 @@ public final class CellRanges {
     /** Libraries differ by up to two last places. */
     private static final double LIBRARY = 0x1p-51;
 
-    private static final Set<BinaryOp> ORDERS = Set.of(BinaryOp.LESS, BinaryOp.LESS_OR_EQUAL, BinaryOp.GREATER, BinaryOp.GREATER_OR_EQUAL);
+    private static final Set<BinaryOp> ORDERS =
+            Set.of(BinaryOp.LESS, BinaryOp.LESS_OR_EQUAL, BinaryOp.GREATER, BinaryOp.GREATER_OR_EQUAL);
 
     private CellRanges() {}
 
@@ -59,7 +60,8 @@ public final class CellRanges {
     /** The result is one of the operands, the very object, if it is that value in every engine. */
     @SuppressWarnings("ReferenceEquality")
     public static RangedMatrix binary(BinaryOp function, RangedMatrix left, RangedMatrix right, Matrix result) {
-        if ((left.isExact() && right.isExact() && function != BinaryOp.POWER) || isDecided(function, left, right, result)) {
+        if ((left.isExact() && right.isExact() && function != BinaryOp.POWER)
+                || isDecided(function, left, right, result)) {
             return RangedMatrix.exact(result);
         } else if (isKept(function, left, right, result)) {
             return left;
