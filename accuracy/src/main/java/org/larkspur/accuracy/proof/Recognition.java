@@ -34,7 +34,7 @@ public final class Recognition extends LoopErrors {
         return steps.get(turn);
     }
 
-    double largestStep() {
+    public double largestStep() {
         return largestStep;
     }
 
