@@ -107,12 +107,8 @@ public final class Jobs implements Leadership, AutoCloseable {
         documents.checkRoomForJob(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, explain(request));
-        Optional<Job> accepted = ledger.job(id);
-        if (accepted.isEmpty()) {
-            return repeated(ledger.requested(analyst, requestId).orElseThrow(), request);
-        }
         LOG.info("job {}: accepted from {}", id, analyst);
-        leading.enqueue(List.of(accepted.get()));
+        leading.enqueue(List.of(ledger.job(id).orElseThrow()));
         return id;
     }
 

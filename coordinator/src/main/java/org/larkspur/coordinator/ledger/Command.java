@@ -9,7 +9,10 @@ import org.larkspur.algebra.id.JobId;
 /** A change to the ledger. A time in it is the leader's wall clock, and is only for showing. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Command {
-    /** Has no effect if the analyst has used the {@code requestId} before. */
+    /**
+     * A leader writes this only for a {@code requestId} that it does not know. If another ledger still has a job under that id,
+     * as it may just after an upgrade, the id passes to the new job, and both jobs are kept.
+     */
     record Accept(JobId job, AnalystId analyst, String requestId, long time) implements Command {}
 
     /** Supersedes every earlier attempt, and drops the outputs and the recovery log that they left. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,8 +60,17 @@ final class FileSweeper {
     }
 
     private void mark() throws IOException, InterruptedException {
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(machine.folder().files())) {
+        try {
+            for (Path folder : machine.files().folders()) {
+                mark(folder);
+            }
+        } finally {
+            endOfLogAtMarking = log.getNextIndex() - 1;
+        }
+    }
+
+    private void mark(Path folder) throws IOException, InterruptedException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Durable.createFolder(folder))) {
             for (Path file : files) {
                 String name = file.getFileName().toString();
                 if (machine.ask(table -> table.namesFile(name))) {
@@ -69,8 +79,6 @@ final class FileSweeper {
                     machine.files().markUnwanted(name);
                 }
             }
-        } finally {
-            endOfLogAtMarking = log.getNextIndex() - 1;
         }
     }
 }

@@ -188,7 +188,7 @@ public final class JobTable implements Closeable {
         return rows.find(id).map(Stored::row);
     }
 
-    synchronized Optional<Job> requested(AnalystId analyst, String requestId) throws IOException {
+    public synchronized Optional<Job> requested(AnalystId analyst, String requestId) throws IOException {
         return rows.requested(analyst, requestId).map(stored -> stored.row().job());
     }
 
@@ -292,8 +292,15 @@ public final class JobTable implements Closeable {
     }
 
     private void accept(Command.Accept accept, LedgerEntry entry) throws IOException {
-        if (rows.find(accept.job()).isEmpty()
-                && rows.requested(accept.analyst(), accept.requestId()).isEmpty()) {
+        if (rows.find(accept.job()).isEmpty()) {
+            Optional<Stored> holder = rows.requested(accept.analyst(), accept.requestId());
+            if (holder.isPresent()) {
+                JobRow held = holder.get().row();
+                rows.write(
+                        holder,
+                        new JobRow(held.job().withoutRequestId(), held.documents(), held.endedOnClock()),
+                        this::read);
+            }
             Job job = new Job(accept.job(), accept.analyst(), accept.requestId(), accept.time(), 0, 0, null, 0);
             write(Optional.empty(), new JobRow(job, Map.of(), 0), entry);
         }

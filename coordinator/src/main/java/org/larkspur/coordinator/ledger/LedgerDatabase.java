@@ -51,9 +51,7 @@ public final class LedgerDatabase {
     /** An empty one, which gets its name only once it is whole. */
     public static Path create(Path file) throws IOException {
         Path folder = Durable.createFolder(file.getParent());
-        for (Path leftover : LedgerFolder.list(folder, file.getFileName() + "-")) {
-            Files.delete(leftover);
-        }
+        deleteSideFiles(file);
         Path draft = Files.createFile(folder.resolve(file.getFileName() + "-draft"));
         try (Database database = Database.toWrite(draft)) {
             database.script(SCHEMA);
@@ -62,6 +60,13 @@ public final class LedgerDatabase {
         }
         Durable.move(draft, file);
         return file;
+    }
+
+    /** Such as the write-ahead log, which SQLite would apply to another file that took this name. */
+    static void deleteSideFiles(Path file) throws IOException {
+        for (Path leftover : LedgerFolder.list(file.getParent(), file.getFileName() + "-")) {
+            Files.delete(leftover);
+        }
     }
 
     public static boolean holdsJobs(Path file) throws IOException {

@@ -47,12 +47,27 @@ public record LedgerFolder(Path root) {
         return snapshot().resolve(LedgerDatabase.FILE);
     }
 
+    /** Holds a lone coordinator's second copy of the database and of each file. */
+    Path spare() {
+        return root.resolve(ResultFiles.SPARE);
+    }
+
+    Path spareDatabase() {
+        return spare().resolve(LedgerDatabase.FILE);
+    }
+
     public Path files() {
         return root.resolve(ResultFiles.FOLDER);
     }
 
     long usableBytes() throws IOException {
         return Files.getFileStore(root).getUsableSpace();
+    }
+
+    void requireRoomForACopy(long slackBytes) throws IOException {
+        if (usableBytes() < Files.size(database()) + slackBytes) {
+            throw new IOException("this disk has no room for the copy of " + database() + " that it needs");
+        }
     }
 
     /** The lock that Ratis takes, so that nothing is changed under a coordinator that runs. */

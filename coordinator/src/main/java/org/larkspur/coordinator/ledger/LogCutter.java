@@ -25,11 +25,18 @@ final class LogCutter {
     private final LedgerMachine machine;
     private final RaftServer.Division raft;
     private final int tail;
+    private final SpareDatabase spare;
     private final LongSupplier neededByFollowers;
 
-    LogCutter(LedgerMachine machine, RaftServer.Division raft, LedgerConfig config, LongSupplier neededByFollowers) {
+    LogCutter(
+            LedgerMachine machine,
+            SpareDatabase spare,
+            RaftServer.Division raft,
+            LedgerConfig config,
+            LongSupplier neededByFollowers) {
         this.machine = machine;
         this.raft = raft;
+        this.spare = spare;
         this.neededByFollowers = neededByFollowers;
         tail = config.retention().logEntries();
     }
@@ -37,6 +44,9 @@ final class LogCutter {
     synchronized void cut() {
         try {
             long firstKept = machine.takeSnapshot();
+            if (isAlone()) {
+                spare.follow(raft.getRaftLog(), firstKept);
+            }
             LedgerFolder folder = machine.folder();
             if (folder.usableBytes() >= LEAST_ROOM_BYTES) {
                 long mostBytes = Files.size(folder.database()) + MOST_BYTES_BEYOND_DATABASE;
@@ -55,6 +65,10 @@ final class LogCutter {
     }
 
     private long tailBytes() {
-        return raft.getGroup().getPeers().size() > 1 ? MOST_BYTES_OF_TAIL : 0;
+        return isAlone() ? 0 : MOST_BYTES_OF_TAIL;
+    }
+
+    private boolean isAlone() {
+        return raft.getGroup().getPeers().size() == 1;
     }
 }

@@ -59,6 +59,7 @@ final class Replica implements Closeable {
     private final RecoveryGuard recoveryGuard;
     private LedgerMachine machine;
     private Scrubber scrubber;
+    private SpareDatabase spare;
     private LogCutter cutter;
     private FileSweeper sweeper;
     private volatile StateComparison comparison;
@@ -84,11 +85,14 @@ final class Replica implements Closeable {
             Files.deleteIfExists(config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS));
 
             own(new PeriodicTask("ledger-scrub", Scrubber.BEFORE_A_ROUND, scrubber::scrubAndRest));
-            cutter = new LogCutter(machine, raft, config, rpc().needs()::firstEntry);
+            cutter = new LogCutter(machine, spare, raft, config, rpc().needs()::firstEntry);
+            if (config.isAlone()) {
+                cutter.cut(); // A ledger that was just repaired, restored or upgraded has no spare yet.
+            }
             own(new PeriodicTask("ledger-cut", LogCutter.BETWEEN_CUTS, cutter::cut));
             sweeper = new FileSweeper(machine, raft.getRaftLog());
             own(new PeriodicTask("ledger-sweep", FileSweeper.BETWEEN_ROUNDS, sweeper::sweep));
-            comparison = new StateComparison(machine, clients.values(), imports::arePending);
+            comparison = new StateComparison(machine, clients.values(), spare, imports::arePending);
             own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
             watchProgress();
         } catch (IOException | RuntimeException e) {
@@ -291,7 +295,8 @@ final class Replica implements Closeable {
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
         machine = own(new LedgerMachine(folder, recoveryGuard));
-        scrubber = new Scrubber(machine, clients.values());
+        spare = own(new SpareDatabase(machine));
+        scrubber = new Scrubber(machine, clients.values(), spare);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP, members))

@@ -19,12 +19,14 @@ import org.larkspur.protocol.disk.UncachedFile;
 
 /**
  * The large pieces of documents, each in a file that is named by its hash. A coordinator stores a file before the entry
- * or the snapshot that names it, so a committed entry's files are on a majority of the disks.
+ * or the snapshot that names it, so a committed entry's files are on a majority of the disks. A lone coordinator
+ * has a second folder, and stores each file in both.
  */
 public final class ResultFiles {
     public static final String FOLDER = "files";
+    static final String SPARE = "spare";
 
-    private final Path folder;
+    private final List<Path> folders;
 
     /** How many writers have yet to get each file's entry into the log. */
     private final Map<String, Integer> pins = new HashMap<>();
@@ -34,30 +36,39 @@ public final class ResultFiles {
 
     /** @param parent a ledger's or a backup's folder */
     public ResultFiles(Path parent) {
-        folder = parent.resolve(FOLDER);
+        Path spare = parent.resolve(SPARE);
+        folders = Files.isDirectory(spare)
+                ? List.of(parent.resolve(FOLDER), spare.resolve(FOLDER))
+                : List.of(parent.resolve(FOLDER));
     }
 
     /** Returns once the bytes are durable, and the disk has given them back. */
     public Piece store(byte[] bytes) throws IOException {
         Piece piece = Piece.of(bytes);
-        if (!keep(piece)) {
-            String name = "draft-" + UUID.randomUUID();
-            Path draft = Durable.createFolder(folder).resolve(name);
-            pin(name);
-            try {
-                Durable.sync(Files.write(draft, bytes));
-                UncachedFile.require(draft, bytes);
-                synchronized (this) {
-                    unwanted.remove(piece.hash());
-                    Files.move(draft, path(piece), StandardCopyOption.ATOMIC_MOVE);
-                }
-                Durable.sync(folder);
-            } finally {
-                unpin(name);
-                Files.deleteIfExists(draft);
+        for (Path folder : folders) {
+            if (!keep(folder, piece)) {
+                write(folder, piece, bytes);
             }
         }
         return piece;
+    }
+
+    private void write(Path folder, Piece piece, byte[] bytes) throws IOException {
+        String name = "draft-" + UUID.randomUUID();
+        Path draft = Durable.createFolder(folder).resolve(name);
+        pin(name);
+        try {
+            Durable.sync(Files.write(draft, bytes));
+            UncachedFile.require(draft, bytes);
+            synchronized (this) {
+                unwanted.remove(piece.hash());
+                Files.move(draft, path(folder, piece), StandardCopyOption.ATOMIC_MOVE);
+            }
+            Durable.sync(folder);
+        } finally {
+            unpin(name);
+            Files.deleteIfExists(draft);
+        }
     }
 
     /** Moves the entry's large attachments into files, which stay at least until they are {@linkplain #unpin unpinned}. */
@@ -73,14 +84,36 @@ public final class ResultFiles {
     }
 
     public byte[] read(Piece piece) throws IOException {
+        try {
+            return read(folders.getFirst(), piece);
+        } catch (IOException damage) {
+            if (folders.size() == 1) {
+                throw damage;
+            }
+            return read(folders.getLast(), piece);
+        }
+    }
+
+    private static byte[] read(Path folder, Piece piece) throws IOException {
         // Not a channel, which an interrupt would close.
-        try (InputStream in = new FileInputStream(path(piece).toFile())) {
+        try (InputStream in = new FileInputStream(path(folder, piece).toFile())) {
             byte[] bytes = in.readAllBytes();
             if (!piece.matches(bytes)) {
-                throw new IOException(path(piece) + " is damaged");
+                throw new IOException(path(folder, piece) + " is damaged");
             }
             return bytes;
         }
+    }
+
+    /** Writes again whichever of two copies is missing or damaged. */
+    void mendFromTheOtherCopy(Piece piece) throws IOException {
+        if (folders.size() > 1) {
+            store(read(piece));
+        }
+    }
+
+    List<Path> folders() {
+        return folders;
     }
 
     /** Whether it is proven to be missing or damaged. A read that merely fails, as with too many open files, proves nothing. */
@@ -89,7 +122,7 @@ public final class ResultFiles {
             read(piece);
             return false;
         } catch (FileNotFoundException unopened) {
-            return Files.notExists(path(piece));
+            return Files.notExists(path(folders.getFirst(), piece));
         } catch (IOException damagedOrABadSector) {
             return true;
         }
@@ -97,11 +130,15 @@ public final class ResultFiles {
 
     /** Whether the file is here, sound and durable. If so, it counts as just stored. */
     boolean keep(Piece piece) {
+        return folders.stream().allMatch(folder -> keep(folder, piece));
+    }
+
+    private boolean keep(Path folder, Piece piece) {
         synchronized (this) {
             unwanted.remove(piece.hash());
         }
         try {
-            read(piece);
+            read(folder, piece);
             Durable.sync(folder);
             return true;
         } catch (IOException missingOrDamaged) {
@@ -111,6 +148,13 @@ public final class ResultFiles {
 
     /** Gives another folder all these files. They never change, so a second link will do, and needs no room. */
     public void shareWith(Path parent) throws IOException {
+        link(folders.getFirst(), parent);
+        if (folders.size() > 1) {
+            link(folders.getLast(), parent.resolve(SPARE));
+        }
+    }
+
+    private static void link(Path folder, Path parent) throws IOException {
         Path other = Durable.createFolder(parent.resolve(FOLDER));
         for (Path file : LedgerFolder.list(folder, "")) {
             Path link = other.resolve(file.getFileName());
@@ -124,7 +168,7 @@ public final class ResultFiles {
     }
 
     /** Parsed first, so that no name that a peer sends leads out of the folder. */
-    Path path(Piece piece) {
+    private static Path path(Path folder, Piece piece) {
         return folder.resolve(HexFormat.of().formatHex(HexFormat.of().parseHex(piece.hash())));
     }
 
@@ -150,7 +194,9 @@ public final class ResultFiles {
     /** Deletes a file that is still marked as unwanted, unless something names it after all. */
     synchronized void settle(String name, boolean isNamed) throws IOException {
         if (unwanted.remove(name) && !isNamed) {
-            Files.deleteIfExists(folder.resolve(name));
+            for (Path folder : folders) {
+                Files.deleteIfExists(folder.resolve(name));
+            }
         }
     }
 }

@@ -3,10 +3,12 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
@@ -26,10 +28,14 @@ final class Salvage {
     }
 
     private final Database damaged;
+    /** That one and the other database, whose rows have the same numbers. */
+    private final List<Database> copies;
+
     private long latestEnd;
 
-    private Salvage(Database damaged) {
+    private Salvage(Database damaged, List<Database> copies) {
         this.damaged = damaged;
+        this.copies = copies;
     }
 
     /**
@@ -40,19 +46,17 @@ final class Salvage {
     static boolean write(LedgerFolder from, LedgerFolder to, Optional<Position> promised) throws IOException {
         new ResultFiles(from.root()).shareWith(to.root());
         List<LogSegment> segments = LogSegment.readAll(from.log());
+        Predicate<TermIndex> leadsToTheMark = last -> reaches(last, continuing(last, segments), promised);
         TermIndex last = TermIndex.INITIAL_VALUE;
-        boolean hasAllRows = true;
         // A log that has never been cut needs no database.
-        if (!reaches(last, continuing(last, segments), promised)) {
-            hasAllRows = copyRows(from.database(), to.database());
+        if (!leadsToTheMark.test(last)) {
+            if (!copyRows(from, to.database(), leadsToTheMark)) {
+                applySoundEntries(segments, to.database());
+                return false;
+            }
             last = LedgerDatabase.lastEntryIn(to.database());
         }
-        List<LogSegment> continuing = continuing(last, segments);
-        if (!hasAllRows || !reaches(last, continuing, promised)) {
-            applySoundEntries(segments, to.database());
-            return false;
-        }
-        for (LogSegment segment : continuing) {
+        for (LogSegment segment : continuing(last, segments)) {
             Durable.copy(
                     segment.file(),
                     Durable.createFolder(to.log()).resolve(segment.file().getFileName()));
@@ -107,23 +111,48 @@ final class Salvage {
         }
     }
 
-    /** @return whether nothing was lost, as when only an index was hit */
-    private static boolean copyRows(Path from, Path to) throws IOException {
-        Path readable = to.resolveSibling("readable").resolve(LedgerDatabase.FILE);
-        try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
-            if (Files.notExists(from)) {
-                return false;
+    /** @return whether one of the databases had lost no row, and is recent enough. If not, the sound rows of both are copied */
+    private static boolean copyRows(LedgerFolder from, Path to, Predicate<TermIndex> isRecentEnough)
+            throws IOException {
+        Path readable = to.resolveSibling("readable");
+        List<Database> copies = new ArrayList<>();
+        try {
+            for (Path file : List.of(from.database(), from.spareDatabase())) {
+                open(file, readable.resolve(from.root().relativize(file))).ifPresent(copies::add);
             }
-            LedgerDatabase.copyWithSoundSchema(from, readable);
-            try (Database database = Database.toRead(readable)) {
-                // Without this SQLite reads nothing of a file that has lost its last pages.
-                database.script("PRAGMA writable_schema = ON");
-                return new Salvage(database).copyTo(table);
-            } catch (DamagedLedger unreadable) {
-                return false;
+            for (Database copy : copies) {
+                try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
+                    if (new Salvage(copy, copies).copyTo(table) && isRecentEnough.test(table.lastEntry())) {
+                        return true;
+                    }
+                }
             }
+            try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
+                for (Database copy : copies.reversed()) {
+                    new Salvage(copy, copies).copyTo(table);
+                }
+            }
+            return false;
         } finally {
-            FileUtils.deleteFully(readable.getParent());
+            for (Database copy : copies) {
+                copy.close();
+            }
+            FileUtils.deleteFully(readable);
+        }
+    }
+
+    private static Optional<Database> open(Path damaged, Path readable) throws IOException {
+        if (Files.notExists(damaged)) {
+            return Optional.empty();
+        }
+        LedgerDatabase.copyWithSoundSchema(damaged, readable);
+        try {
+            Database database = Database.toRead(readable);
+            // Without this SQLite reads nothing of a file that has lost its last pages.
+            database.script("PRAGMA writable_schema = ON");
+            return Optional.of(database);
+        } catch (DamagedLedger unreadable) {
+            return Optional.empty();
         }
     }
 
@@ -132,7 +161,13 @@ final class Salvage {
         forEachSoundRow("jobs", (number, hashed) -> {
             JobRow row = hashed.as(JobRow.class);
             latestEnd = Math.max(latestEnd, row.endedOnClock());
-            table.set(row, place -> bytesAt(number, place));
+            // The other database may have been the later one.
+            if (row.job().hasEnded()
+                    || table.row(row.job().id())
+                            .filter(own -> own.job().hasEnded())
+                            .isEmpty()) {
+                table.set(row, place -> bytesAt(number, place));
+            }
         });
         Map<String, byte[]> values = new HashMap<>();
         forEachSoundRow("site_values", (_, hashed) -> {
@@ -157,11 +192,17 @@ final class Salvage {
 
     /** A piece is checked whenever it is read, so a damaged one costs only itself. */
     private byte[] bytesAt(long number, JobRow.Place place) throws IOException {
-        try {
-            return JobRows.bytesAt(damaged, number, place);
-        } catch (DamagedLedger _) {
-            return new byte[0];
+        for (Database copy : copies) {
+            try {
+                byte[] bytes = JobRows.bytesAt(copy, number, place);
+                if (place.piece().matches(bytes)) {
+                    return bytes;
+                }
+            } catch (DamagedLedger _) {
+                // The other may have it.
+            }
         }
+        return new byte[0];
     }
 
     private void forEachSoundRow(String table, Use use) throws IOException {

@@ -3,12 +3,13 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads pieces, and replaces a damaged one with another coordinator's copy. It also reads the whole ledger in turn, so
- * that damage which nobody runs into is found before the other copies are damaged too.
+ * Reads pieces, and replaces a damaged one with another coordinator's copy, or with the spare one. It also reads the whole
+ * ledger in turn, so that damage which nobody runs into is found before the other copies are damaged too.
  */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -19,7 +20,7 @@ final class Scrubber {
     private static final long SCRUB_BYTES_PER_MILLI = 16 << 10;
 
     /** And 2 million jobs in three hours. */
-    private static final long MILLIS_PER_JOB = 5;
+    static final long MILLIS_PER_JOB = 5;
 
     private interface Mender {
         void write(byte[] sound) throws IOException;
@@ -27,8 +28,10 @@ final class Scrubber {
 
     private final LedgerMachine machine;
     private final Collection<PeerClient> peers;
+    private final SpareDatabase spare;
 
-    Scrubber(LedgerMachine machine, Collection<PeerClient> peers) {
+    Scrubber(LedgerMachine machine, Collection<PeerClient> peers, SpareDatabase spare) {
+        this.spare = spare;
         this.machine = machine;
         this.peers = peers;
     }
@@ -48,8 +51,13 @@ final class Scrubber {
     byte[] readSmall(JobTable table, JobRow.Place place) throws IOException {
         try {
             return table.read(place);
+
         } catch (IOException damage) {
-            return fetch(PeerCall.FETCH_PIECE, place, place.piece(), damage, sound -> table.mend(place, sound));
+            Mender mender = sound -> table.mend(place, sound);
+            Optional<byte[]> copy = spare.read(place);
+            return copy.isPresent()
+                    ? mend(place, copy.get(), damage, mender)
+                    : fetch(PeerCall.FETCH_PIECE, place, place.piece(), damage, mender);
         }
     }
 
@@ -73,6 +81,7 @@ final class Scrubber {
     void scrub() throws InterruptedException {
         try {
             machine.table().audit(this::scrub);
+            spare.scrub();
         } catch (DamagedLedger damage) {
             machine.noteDamage(damage);
         } catch (IOException e) {
@@ -85,6 +94,9 @@ final class Scrubber {
             if (place.inFile() || !place.piece().matches(contents.at(place))) {
                 try {
                     read(place);
+                    if (place.inFile()) {
+                        machine.files().mendFromTheOtherCopy(place.piece());
+                    }
                 } catch (IOException e) {
                     if (machine.table().row(place.job()).isPresent()) {
                         LOG.error(
@@ -111,15 +123,19 @@ final class Scrubber {
                 continue;
             }
             if (piece.matches(copy)) {
-                try {
-                    mender.write(copy);
-                    LOG.warn("repaired a piece from another coordinator: {}", damage.getMessage());
-                } catch (IOException e) {
-                    LOG.error("{} is damaged, and cannot be written again", request, e);
-                }
-                return copy;
+                return mend(request, copy, damage, mender);
             }
         }
         throw damage;
+    }
+
+    private static byte[] mend(Object piece, byte[] copy, IOException damage, Mender mender) {
+        try {
+            mender.write(copy);
+            LOG.warn("repaired a piece from another copy: {}", damage.getMessage());
+        } catch (IOException e) {
+            LOG.error("{} is damaged, and cannot be written again", piece, e);
+        }
+        return copy;
     }
 }

@@ -26,9 +26,7 @@ final class SnapshotCopy implements Closeable {
     SnapshotCopy(LedgerFolder folder, Scrubber scrubber, BooleanSupplier wanted)
             throws IOException, InterruptedException {
         file = folder.snapshot().resolve(PREFIX + UUID.randomUUID());
-        if (folder.usableBytes() < Files.size(folder.database()) + LogCutter.LEAST_ROOM_BYTES) {
-            throw new IOException("this disk has no room for the copy of " + folder.database() + " that it needs");
-        }
+        folder.requireRoomForACopy(LogCutter.LEAST_ROOM_BYTES);
         try {
             LedgerDatabase.copy(folder.database(), file, wanted);
             try (JobTable copy = new JobTable(file)) {

@@ -108,7 +108,9 @@ final class StartupCheck {
         Path consent = config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS);
         try {
             StoredLedger stored = read(Files.exists(consent));
-            if (stored.isEmpty() && !LedgerFolder.list(folder.files(), "").isEmpty()) {
+            if (stored.isEmpty()
+                    && (Files.exists(folder.spareDatabase())
+                            || !LedgerFolder.list(folder.files(), "").isEmpty())) {
                 throw new DamagedLedger("there are results, but neither a database nor a log that names them");
             }
             if (stored.isEmpty() && stored.segments().isEmpty()) {
@@ -180,6 +182,9 @@ final class StartupCheck {
     /** Deletes what the snapshot has made needless, newest first, so that a crash leaves the proof of that in place. */
     private void trim(StoredLedger stored) throws IOException {
         Durable.createFolder(folder.files());
+        if (config.isAlone()) {
+            Durable.createFolder(folder.spare());
+        }
         if (Files.notExists(folder.database())) {
             LedgerDatabase.create(folder.database());
         }

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this ledger must give way to the others: when it is damaged, or its jobs differ from theirs after the same
- * entry, which Raft would never notice. It takes a sound majority without it. Until then it serves what it can.
+ * entry, which Raft would never notice. It takes a sound majority without it, or a lone coordinator's sound spare. Until
+ * then it serves what it can.
  */
 final class StateComparison {
     private static final Logger LOG = LoggerFactory.getLogger(StateComparison.class);
@@ -19,10 +20,13 @@ final class StateComparison {
     private final LedgerMachine machine;
     private final Collection<PeerClient> peers;
     private final BooleanSupplier mayDiffer;
+    private final SpareDatabase spare;
     private StateDigest settled = StateDigest.NONE;
     private volatile boolean outvoted;
 
-    StateComparison(LedgerMachine machine, Collection<PeerClient> peers, BooleanSupplier mayDiffer) {
+    StateComparison(
+            LedgerMachine machine, Collection<PeerClient> peers, SpareDatabase spare, BooleanSupplier mayDiffer) {
+        this.spare = spare;
         this.mayDiffer = mayDiffer;
         this.machine = machine;
         this.peers = peers;
@@ -47,7 +51,7 @@ final class StateComparison {
             return;
         }
         List<StateDigest> others = askPeers();
-        if (machine.isDamaged() && isMajority(others.size())) {
+        if (machine.isDamaged() && (isMajority(others.size()) || spare.isSound())) {
             giveWay("its database does not hold what was written to it");
         } else if (isMajority(1 + Collections.frequency(others, own))) {
             settled = own;
@@ -73,7 +77,7 @@ final class StateComparison {
     }
 
     private void giveWay(String reason) {
-        LOG.error("this ledger gives way to the others: {}", reason);
+        LOG.error("this ledger gives way to the other copies: {}", reason);
         machine.folder().condemn(reason);
         outvoted = true;
     }

@@ -144,6 +144,16 @@ class JobTableTest {
     }
 
     @Test
+    void aRepeatThatALeaderAcceptedForWantOfTheFirstJobIsKeptBesideIt() throws IOException {
+        importLost();
+        apply(new Command.Accept(new JobId("later"), ADA, "job", 9));
+        importLost();
+
+        assertThat(table.row(JOB).orElseThrow().job()).isEqualTo(LOST.withoutRequestId());
+        assertThat(table.requested(ADA, "job").orElseThrow().id().name()).isEqualTo("later");
+    }
+
+    @Test
     void anImportedJobEndsOneThatIsRunning() throws IOException {
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));

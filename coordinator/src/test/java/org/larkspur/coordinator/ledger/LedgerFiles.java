@@ -65,7 +65,24 @@ public record LedgerFiles(LedgerFolder folder) {
 
     /** Changes the database behind the ledger's back. */
     void spoil(String sql) throws IOException {
-        try (Database database = Database.toWrite(folder.database())) {
+        spoil(folder.database(), sql);
+    }
+
+    void spoilBoth(String sql) throws IOException {
+        spoil(sql);
+        if (Files.exists(folder.spareDatabase())) {
+            spoil(folder.spareDatabase(), sql);
+        }
+    }
+
+    /** Of a lone coordinator. */
+    List<Path> copiesOfAResult() throws IOException {
+        Path file = results().getFirst();
+        return List.of(file, folder.spare().resolve(folder.root().relativize(file)));
+    }
+
+    static void spoil(Path file, String sql) throws IOException {
+        try (Database database = Database.toWrite(file)) {
             database.script(sql);
         }
     }

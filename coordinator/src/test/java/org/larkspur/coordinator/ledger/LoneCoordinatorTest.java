@@ -67,7 +67,7 @@ class LoneCoordinatorTest {
             node.ledger.replica().machine().takeSnapshot();
 
             node.stop();
-            LedgerFiles.of(node).spoil("DELETE FROM pieces WHERE document = 'RECOVERY'");
+            LedgerFiles.of(node).spoilBoth("DELETE FROM pieces WHERE document = 'RECOVERY'");
             node.start();
             cluster.engine.release.countDown();
 
@@ -156,8 +156,8 @@ class LoneCoordinatorTest {
             }
 
             assertThat(Folders.size(node.stateDir))
-                    .as("after 100 MB of results")
-                    .isLessThan(20_000_000);
+                    .as("after 100 MB of results, of which 10 MB are kept twice")
+                    .isLessThan(30_000_000);
             assertThat(node.ada().get("/v1/jobs/" + ids.get(89)).status()).isEqualTo(404);
             IntStream.range(90, 100).forEach(seed -> node.ada().assertDrawn(ids.get(seed), seed, 1250));
         }
@@ -175,6 +175,7 @@ class LoneCoordinatorTest {
                     .collect(Collectors.joining(","));
             String id = node.ada().submit("{'script': 'draw', 'args': {%s}}".formatted(enoughForAFile));
             Path file = LedgerFiles.of(node).results().getFirst();
+            Files.delete(LedgerFiles.of(node).copiesOfAResult().getLast());
             Path hidden = Files.move(file, folder.resolve("hidden"));
 
             cluster.engine.release.countDown();
@@ -197,7 +198,9 @@ class LoneCoordinatorTest {
             Node node = cluster.leader();
             String id = node.ada().complete(1, 1000);
 
-            Folders.flipByte(LedgerFiles.of(node).results().getFirst(), 400_000);
+            for (Path copy : LedgerFiles.of(node).copiesOfAResult()) {
+                Folders.flipByte(copy, 400_000);
+            }
 
             assertThat(node.ada().get("/v1/jobs/" + id + "/outputs/drawn").status())
                     .isEqualTo(503);
@@ -236,6 +239,7 @@ class LoneCoordinatorTest {
         afterIt.run();
         node.stop();
         Files.move(folder.resolve("earlier"), database, StandardCopyOption.REPLACE_EXISTING);
+        Files.deleteIfExists(LedgerFolder.in(node.stateDir).spareDatabase());
         Folders.flipByte(log, itsEnd);
         return id;
     }
@@ -351,14 +355,16 @@ class LoneCoordinatorTest {
     }
 
     @Test
-    void aDamagedRowCostsOnlyItsJobWhichIsDeniedOnlyWithConsent() throws IOException {
+    void aRowThatIsDamagedInBothDatabasesCostsOnlyItsJobWhichIsDeniedOnlyWithConsent() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
             String before = node.ada().complete(1, 1000);
             String hit = node.ada().complete(2, 1);
             String after = node.ada().complete(3, 1);
             CatchUpTest.cutTheLog(cluster, node);
-            LedgerFiles.of(node).spoil("UPDATE jobs SET json = replace(json, 'ada', 'bob') WHERE id = '" + hit + "'");
+            node.stop();
+            LedgerFiles.of(node)
+                    .spoilBoth("UPDATE jobs SET json = replace(json, 'ada', 'bob') WHERE id = '" + hit + "'");
 
             for (int status : List.of(503, 404)) {
                 restart(cluster);
@@ -447,8 +453,9 @@ class LoneCoordinatorTest {
             String hit = node.ada().complete(2, 1000);
             node.ledger.replica().machine().takeSnapshot();
             node.stop();
-            Path file = LedgerFiles.of(node).results().getFirst();
-            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 400_000));
+            for (Path file : LedgerFiles.of(node).copiesOfAResult()) {
+                Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 400_000));
+            }
 
             restart(cluster);
 

@@ -107,11 +107,17 @@ final class Replay {
                         Map.of()));
             default -> {
                 Command command = LedgerEntry.JSON.treeToValue(json, Command.class);
-                yield !gaps.admits(header.term(), command)
+                yield !gaps.admits(header.term(), command) || isRepeat(command)
                         ? Optional.empty()
                         : Optional.of(files.detach(new LedgerEntry(header.term(), command, attachments)));
             }
         };
+    }
+
+    /** In the old formats it was the table, and not the leader, that turned away a request id that was in use. */
+    private boolean isRepeat(Command command) throws IOException {
+        return command instanceof Command.Accept accept
+                && table.requested(accept.analyst(), accept.requestId()).isPresent();
     }
 
     private Optional<LedgerEntry> restore(Restore restore, Map<Document, byte[]> attachments) throws IOException {
