@@ -10,6 +10,7 @@
 
 from . import errors
 from ._estimator import load
+from ._sign_in import login
 from .catalog import Column, Dataset, Holding
 from .client import Client, connect
 from .errors import LarkspurError
@@ -48,4 +49,5 @@ __all__ = [
     "cross_validate",
     "errors",
     "load",
+    "login",
 ]

@@ -3,10 +3,12 @@
 import http.client
 import json
 import math
+import os
 import ssl
 import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -19,6 +21,30 @@ PLANNING_WAITS = (2, 4, *[8] * 14)
 """While a leader is busy planning, a script is sent again and awaited for so many times ANSWER_SECONDS: an hour in all."""
 
 
+class Bearer:
+    """The token that goes with each call."""
+
+    def __init__(self, token: str) -> None:
+        self.token = token
+
+    def renew(self) -> bool:
+        """Called when a coordinator has turned the token away. Returns whether there is now another."""
+        return False
+
+
+def urls_in(api: str | Sequence[str]) -> Sequence[str]:
+    return api.split(",") if isinstance(api, str) else api
+
+
+def trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    """The authority's certificates, except those on the revocation list that may lie beside its own."""
+    trust = ssl.create_default_context(cafile=ca)
+    if ca and (revoked := Path(ca).with_name("revoked.pem")).exists():
+        trust.load_verify_locations(revoked)
+        trust.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    return trust
+
+
 class Coordinators:
     """Follows redirects and tries each coordinator in turn, so that a failover shows only as a pause.
 
@@ -26,13 +52,13 @@ class Coordinators:
     its own, so threads may share this object.
     """
 
-    def __init__(self, urls: Sequence[str], trust: ssl.SSLContext, token: str, patience: float) -> None:
+    def __init__(self, urls: Sequence[str], trust: ssl.SSLContext, token: str | Bearer, patience: float) -> None:
         if not urls or any(urlsplit(url).scheme != "https" for url in urls):
             raise ValueError(f"the coordinators must have https:// addresses, not {list(urls)}")
         self.addresses = [urlsplit(url).netloc for url in urls]
         self._leader = self.addresses[0]
         self._trust = trust
-        self._token = token
+        self._bearer = Bearer(token) if isinstance(token, str) else token
         self._patience = patience
 
     def call(
@@ -84,7 +110,11 @@ class Coordinators:
     def _exchange(
         self, address: str, method: str, path: str, payload: bytes | None, wait: float
     ) -> tuple[int, str, bytes]:
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        reply = self._send(address, method, path, payload, wait)
+        return self._send(address, method, path, payload, wait) if reply[0] == 401 and self._bearer.renew() else reply
+
+    def _send(self, address: str, method: str, path: str, payload: bytes | None, wait: float) -> tuple[int, str, bytes]:
+        headers = {"Authorization": f"Bearer {self._bearer.token}", "Content-Type": "application/json"}
         with closing(http.client.HTTPSConnection(address, timeout=CONNECT_SECONDS, context=self._trust)) as link:
             link.connect()
             link.sock.settimeout(wait)

@@ -2,7 +2,6 @@
 
 import json
 import os
-import ssl
 import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -11,8 +10,9 @@ from typing import Any
 import numpy as np
 
 from . import errors, evidence, stability, summaries, validation
-from ._coordinators import Coordinators
+from ._coordinators import Coordinators, trusting, urls_in
 from ._lenders import SomeSites
+from ._sign_in import SignIn
 from .catalog import Dataset
 from .job import Job, Progress, Result
 from .plan import Plan
@@ -34,22 +34,24 @@ def connect(
 
     What is not given comes from LARKSPUR_API, LARKSPUR_CA, LARKSPUR_TOKEN and LARKSPUR_DIR, as for the command, and
     with none of them the cluster is the one in ./run. `patience` is how many seconds a call keeps trying while no
-    coordinator answers.
+    coordinator answers. With no token it uses the sign-in that `login` has saved.
     """
     if folder is None:
         api = api or os.environ.get("LARKSPUR_API")
     if analyst is None:
         token = token or os.environ.get("LARKSPUR_TOKEN")
     if api:
-        urls = api.split(",") if isinstance(api, str) else api
+        urls = urls_in(api)
         ca = ca or os.environ.get("LARKSPUR_CA")
     else:
         cluster = _local_cluster(Path(folder or os.environ.get("LARKSPUR_DIR") or "run"))
         urls, ca = cluster["api"], ca or cluster["ca"]
         token = token or cluster["tokens"].get(analyst or min(cluster["tokens"]))
-    if not token:
-        raise ValueError(f"there is no token for {analyst}" if analyst else "give a token, or set LARKSPUR_TOKEN")
-    return Client(Coordinators(urls, ssl.create_default_context(cafile=ca), token, patience))
+    bearer = token or (None if analyst else SignIn.saved_for(urls))
+    if not bearer:
+        ways = "give a token, or set LARKSPUR_TOKEN, or call larkspur.login()"
+        raise ValueError(f"there is no token for {analyst}" if analyst else ways)
+    return Client(Coordinators(urls, trusting(ca), bearer, patience))
 
 
 class Client:

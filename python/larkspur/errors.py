@@ -124,7 +124,7 @@ class InternalError(LarkspurError):
 
 
 class Unauthorized(LarkspurError):
-    """The token is unknown or revoked."""
+    """The token is unknown, expired or revoked."""
 
     code = "UNAUTHORIZED"
 

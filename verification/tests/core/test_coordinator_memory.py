@@ -65,3 +65,27 @@ def test_replies_that_are_never_read_do_not_fill_the_heap(cluster):
         assert log.read_text().count("OutOfMemoryError") == 0
         with cluster.analyst(2) as other:
             expect.completes(other.run('print(sum(read("loans")))', {}, timeout=30))
+
+
+def test_jobs_that_outgrow_the_heap_together_are_replayed_and_give_the_same_bits(cluster):
+    script = """
+        X = read("loans"); v = X[, 1]; B = matrix(0, 2, 1); M = matrix(1, 1, 1)
+        for (i in 1:40) {
+          v = tanh(v - X %*% B / 100); B = B + t(X) %*% v / nrow(X) / 10
+          if (i == 20 & sum(B) > 0) M = matrix(sum(B), 1000, 1000)
+        }
+        write(B * mean(M), "B")
+    """
+    log = Path(cluster.nodes["coordinator-1"]["output"])
+    alone = expect.completes(cluster.run(script, {}))
+
+    together = [expect.completes(outcome) for outcome in cluster.run_all([(script, {})] * 12)]
+
+    assert any(f"{outcome.job['id']}" in line for outcome in together for line in suspensions(log))
+    for outcome in together:
+        assert outcome.outputs["B"].tobytes() == alone.outputs["B"].tobytes()
+        assert (outcome.job["attempt"], outcome.stats["round_trips"]) == (1, alone.stats["round_trips"])
+
+
+def suspensions(log):
+    return [line for line in log.read_text().splitlines() if "suspended after" in line]

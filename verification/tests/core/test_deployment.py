@@ -197,3 +197,24 @@ def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_
         larkspur("run", *access, "total.dml", "X=loans", "B=total", cwd=tmp_path, timeout=180)
     assert np.loadtxt(tmp_path / "total.csv") == sum(range(1000, 1200))
     assert "could not write to its disk" in (tmp_path / "coordinator.log").read_text()
+
+
+def test_a_revoked_site_is_cut_off_and_comes_back_with_a_new_key(tmp_path, access):
+    keys, ca = tmp_path / SITE / "etc/larkspur/keys", tmp_path / "ca"
+
+    def doctor():
+        return larkspur("doctor", *access, check=False)
+
+    with node("coordinator", tmp_path / "coordinator.json"):
+        with node("site", tmp_path / "site.json"):
+            eventually(lambda: doctor().returncode == 0, 180, "a healthy consortium")
+            larkspur("authority", "revoke", ca, keys / "cert.pem")
+            shutil.copy(ca / "revoked.pem", tmp_path / HUB / "etc/larkspur/keys")
+            eventually(lambda: re.search(f"FAILED.*{SITE}", doctor().stdout), 180, "the site to be cut off")
+
+        shutil.copy(ca / "revoked.pem", keys)
+        assert "has been revoked" in larkspur("doctor", tmp_path / "site.json", check=False).stdout
+        (keys / "key.pem").unlink()
+        enrol(tmp_path, "site", SITE)
+        with node("site", tmp_path / "site.json"):
+            eventually(lambda: doctor().returncode == 0, 180, "the site's return")

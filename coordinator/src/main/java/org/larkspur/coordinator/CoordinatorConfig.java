@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.ApiConfig;
+import org.larkspur.coordinator.api.OpenIdProvider;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.Retention;
 import org.larkspur.protocol.disk.JsonFile;
@@ -23,6 +25,8 @@ import org.larkspur.protocol.identity.Credentials;
  * @param markDir a few bytes that tell an old or empty {@code stateDir} from a current one, so on another disk
  * @param certificate PEM, like {@code privateKey} and {@code ca}; valid for the hosts that it is reached at
  * @param tokensFile a line for each token: its SHA-256 in hexadecimal, a space and the analyst's name
+ * @param signIn the providers at which analysts may sign in instead
+ * @param operators who may list and cancel anyone's jobs, and set priorities
  * @param bindHost the interface on which the three ports are opened
  * @param wanMbit what its wide-area link carries each way, by which plans are priced; 1000 if it is left out
  * @param retentionDays for how long an ended job is kept; the leader's setting counts
@@ -39,6 +43,8 @@ public record CoordinatorConfig(
         Path privateKey,
         Path ca,
         Path tokensFile,
+        List<OpenIdProvider> signIn,
+        List<String> operators,
         String bindHost,
         int apiPort,
         int sitePort,
@@ -73,6 +79,8 @@ public record CoordinatorConfig(
         if (!(retentionDays > 0 && retentionJobs > 0 && retentionGib > 0)) {
             throw new IllegalArgumentException("retention_days, retention_jobs and retention_gib must be positive");
         }
+        signIn = List.copyOf(signIn);
+        operators = List.copyOf(operators);
         sites = List.copyOf(sites);
         coordinators = List.copyOf(coordinators);
         if (coordinators.stream().noneMatch(peer -> peer.name().equals(name))) {
@@ -95,6 +103,10 @@ public record CoordinatorConfig(
                 file,
                 CoordinatorConfig.class,
                 Map.of(
+                        "sign_in",
+                        List.of(),
+                        "operators",
+                        List.of(),
                         "wan_mbit",
                         "1000",
                         "retention_days",
@@ -114,6 +126,8 @@ public record CoordinatorConfig(
                 privateKey,
                 ca,
                 tokensFile,
+                signIn,
+                operators,
                 bindHost,
                 apiPort,
                 sitePort,
@@ -170,6 +184,8 @@ public record CoordinatorConfig(
                 credentials.sslContext(),
                 credentials.validUntil(),
                 tokensFile,
+                signIn,
+                Set.copyOf(operators),
                 coordinators.stream().collect(Collectors.toMap(Peer::name, Peer::api)));
     }
 }

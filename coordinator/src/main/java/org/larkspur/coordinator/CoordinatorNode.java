@@ -16,7 +16,9 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.ApiServer;
 import org.larkspur.coordinator.api.Sites;
 import org.larkspur.coordinator.driver.Driver;
@@ -36,6 +38,7 @@ import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.identity.Trust;
 import org.larkspur.protocol.link.LinkServer;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.protocol.link.Scheduler;
@@ -50,6 +53,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private Ledger ledger;
+    private Trust trust;
     /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
     private Duration certifiedFor;
 
@@ -65,7 +69,7 @@ public final class CoordinatorNode implements AutoCloseable {
     /**
      * Runs a coordinator until the thread is interrupted. A write that fails, as on a full disk, stops the ledger for
      * good, so the coordinator is then put together anew. To the others that is only a restart. The same is done when
-     * the file's list of sites changes, so that nothing of a removed site is left in any part.
+     * the file's list of sites or the revocation list changes, so that nothing of a removed node is left in any part.
      *
      * @throws IOException if it cannot start the first time
      */
@@ -90,7 +94,7 @@ public final class CoordinatorNode implements AutoCloseable {
         long began = nanos.getAsLong();
         while (ledger.status().role() != ReplicaStatus.Role.STOPPED) {
             Thread.sleep(WATCH_PERIOD);
-            if (settings.reread()) {
+            if (settings.reread() || settings.trustsOtherThan(trust)) {
                 return;
             }
             // Its open links would keep it the leader, though no analyst can reach it. No peer accepts a new one.
@@ -138,6 +142,7 @@ public final class CoordinatorNode implements AutoCloseable {
             throw new IOException(
                     config.certificate() + " is not the certificate of a coordinator named " + config.name());
         }
+        trust = credentials.trust();
         certifiedFor = Duration.between(Instant.now(), credentials.validUntil());
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Metrics.addRegistry(meters);
@@ -181,13 +186,43 @@ public final class CoordinatorNode implements AutoCloseable {
                 "leads",
                 () -> ledger.status().role() == ReplicaStatus.Role.LEADER ? 1 : 0,
                 "jobs.running",
-                jobs::running,
+                () -> jobs.load().running(),
                 "jobs.queued",
-                jobs::queued,
+                () -> jobs.load().queued(),
+                "jobs.waiting.for.memory",
+                () -> jobs.load().waitingForMemory(),
+                "jobs.memory.bytes",
+                () -> jobs.load().memoryBytes(),
+                "oldest.waiting.job.seconds",
+                () -> jobs.load().oldestWaiting().toSeconds(),
                 "sites.reachable",
                 () -> hub.health().stream().filter(SiteHealth::reachable).count());
         gauges.forEach((name, value) ->
                 Gauge.builder("larkspur.coordinator." + name, value).register(meters));
+        Map<String, ToDoubleFunction<SiteHealth>> ofEachSite = Map.of(
+                "site.reachable",
+                site -> site.reachable() ? 1 : 0,
+                "site.silence.seconds",
+                site -> site.silence().toMillis() / 1e3,
+                "site.round.trip.seconds",
+                site -> site.rates().roundTripSeconds(),
+                "site.received.bytes",
+                SiteHealth::bytesFrom,
+                "site.sent.bytes",
+                SiteHealth::bytesTo);
+        for (SiteHealth listed : hub.health()) {
+            ofEachSite.forEach(
+                    (name, value) -> gaugeOf(listed.site(), name, value, hub).register(meters));
+        }
+    }
+
+    private static Gauge.Builder<Supplier<Number>> gaugeOf(
+            SiteId site, String name, ToDoubleFunction<SiteHealth> value, Hub hub) {
+        Supplier<Number> now = () -> hub.health().stream()
+                .filter(health -> health.site().equals(site))
+                .mapToDouble(value)
+                .sum();
+        return Gauge.builder("larkspur.coordinator." + name, now).tag("site", site.name());
     }
 
     private <T extends AutoCloseable> T own(T part) {

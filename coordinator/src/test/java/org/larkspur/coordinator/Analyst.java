@@ -63,7 +63,15 @@ public record Analyst(HttpClient http, URI api, String token) {
 
     /** The body may use single quotes. */
     public Reply post(String path, String body) {
-        return send("POST", path, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+        return sendJson("POST", path, body);
+    }
+
+    public Reply put(String path, String body) {
+        return sendJson("PUT", path, body);
+    }
+
+    private Reply sendJson(String method, String path, String body) {
+        return send(method, path, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
 
     public String submit(String body) {

@@ -82,6 +82,8 @@ class CoordinatorNodeTest {
                         folder.resolve(Credentials.KEY_FILE),
                         folder.resolve(Credentials.AUTHORITY_FILE),
                         Files.createFile(folder.resolve("tokens")),
+                        List.of(),
+                        List.of(),
                         HOST,
                         self.api().getPort(),
                         freePort(),

@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -118,7 +119,7 @@ public final class Coordinators implements AutoCloseable {
                         nodes.stream().allMatch(node -> node.ledger.status().role() != ReplicaStatus.Role.CATCHING_UP));
     }
 
-    /** An analyst's token is their name with {@code -token} after it. */
+    /** An analyst's token is their name with {@code -token} after it. Only {@code ada} is an operator. */
     public void admit(String... analysts) throws IOException {
         Files.write(
                 folder.resolve("tokens"),
@@ -208,7 +209,14 @@ public final class Coordinators implements AutoCloseable {
             jobs = new Jobs(ledger, engine, limits, _ -> Optional.empty());
             Map<String, URI> apis = nodes.stream().collect(Collectors.toMap(node -> node.name, Node::uri));
             api = new ApiServer(
-                    new ApiConfig(apiAddress, credentials.sslContext(), certifiedUntil, folder.resolve("tokens"), apis),
+                    new ApiConfig(
+                            apiAddress,
+                            credentials.sslContext(),
+                            certifiedUntil,
+                            folder.resolve("tokens"),
+                            List.of(),
+                            Set.of("ada"),
+                            apis),
                     ledger,
                     jobs,
                     new Sites(

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.client.ApiClient;
+import org.larkspur.cli.client.Bearer;
 import org.larkspur.cli.client.Https;
+import org.larkspur.cli.client.SignIn;
 import org.larkspur.cli.cluster.LocalCluster;
 import org.larkspur.cli.cluster.Manifest;
 import org.larkspur.cli.cluster.RunFolder;
@@ -57,6 +59,20 @@ public final class ConnectionOptions {
         return connect(System.getenv());
     }
 
+    /** For the routes that need none. */
+    ApiClient connectWithoutToken() throws IOException {
+        token = "none";
+        return connect();
+    }
+
+    static Path signInFile(Map<String, String> environment) {
+        String named = environment.getOrDefault("LARKSPUR_SIGN_IN", "");
+        return named.isEmpty()
+                ? Path.of(
+                        environment.getOrDefault("HOME", System.getProperty("user.home")), ".larkspur", "sign-in.json")
+                : Path.of(named);
+    }
+
     /** An option always wins over the environment, and none is given in vain. */
     ApiClient connect(Map<String, String> environment) throws IOException {
         if (dir != null && api != null) {
@@ -85,14 +101,18 @@ public final class ConnectionOptions {
                 : Stream.of(usualApi.orElseThrow().split(",")).map(URI::create).toList();
         Optional<Path> authority =
                 Optional.ofNullable(ca).or(() -> variable.apply("LARKSPUR_CA").map(Path::of));
-        chosen = chosen.or(() -> variable.apply("LARKSPUR_TOKEN"));
+        Optional<String> given = chosen.or(() -> variable.apply("LARKSPUR_TOKEN"));
+        Optional<? extends Bearer> bearer = given.isPresent()
+                ? Optional.<Bearer>of(given::get)
+                : SignIn.savedFor(addresses, signInFile(environment));
         if (authority.isEmpty()
-                || chosen.isEmpty()
+                || bearer.isEmpty()
                 || addresses.isEmpty()
                 || !addresses.stream().allMatch(uri -> "https".equals(uri.getScheme()))) {
-            throw new CommandFailure(Exit.USAGE, "--api takes https:// addresses, and needs --ca and --token");
+            throw new CommandFailure(
+                    Exit.USAGE, "--api takes https:// addresses, and needs --ca and --token, or else 'larkspur login'");
         }
-        return new ApiClient(Https.trusting(authority.get()), addresses, chosen.get(), PATIENCE);
+        return new ApiClient(Https.trusting(authority.get()), addresses, bearer.get(), PATIENCE);
     }
 
     private ApiClient connectLocally(RunFolder folder, Optional<String> given) throws IOException {
@@ -108,6 +128,6 @@ public final class ConnectionOptions {
             throw new CommandFailure(Exit.USAGE, "this cluster has no token for " + analyst);
         }
         return new ApiClient(
-                Https.trusting(Objects.requireNonNullElse(ca, cluster.ca())), cluster.api(), chosen, PATIENCE);
+                Https.trusting(Objects.requireNonNullElse(ca, cluster.ca())), cluster.api(), () -> chosen, PATIENCE);
     }
 }

@@ -41,27 +41,27 @@ public final class ApiClient {
 
     private final HttpClient http;
     private final List<URI> coordinators;
-    private final String token;
+    private final Bearer bearer;
     private final Duration patience;
     private final Duration silence;
     private final Duration scriptTimeout;
     private int current;
 
     /** @param patience how long to keep trying while no coordinator answers */
-    public ApiClient(HttpClient http, List<URI> coordinators, String token, Duration patience) {
-        this(http, coordinators, token, patience, ANSWER_TIMEOUT);
+    public ApiClient(HttpClient http, List<URI> coordinators, Bearer bearer, Duration patience) {
+        this(http, coordinators, bearer, patience, ANSWER_TIMEOUT);
     }
 
     /** @param silence how long a reply that has begun may stand still */
-    ApiClient(HttpClient http, List<URI> coordinators, String token, Duration patience, Duration silence) {
-        this(http, coordinators, token, patience, silence, ANSWER_TIMEOUT);
+    ApiClient(HttpClient http, List<URI> coordinators, Bearer bearer, Duration patience, Duration silence) {
+        this(http, coordinators, bearer, patience, silence, ANSWER_TIMEOUT);
     }
 
     /** @param scriptTimeout how long the reply to a script is awaited at first */
     ApiClient(
             HttpClient http,
             List<URI> coordinators,
-            String token,
+            Bearer bearer,
             Duration patience,
             Duration silence,
             Duration scriptTimeout) {
@@ -69,7 +69,7 @@ public final class ApiClient {
         this.silence = silence;
         this.http = http;
         this.coordinators = new ArrayList<>(coordinators);
-        this.token = token;
+        this.bearer = bearer;
         this.patience = patience;
     }
 
@@ -127,19 +127,28 @@ public final class ApiClient {
     }
 
     public String token() {
-        return token;
+        return bearer.token();
     }
 
-    private JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
+    public List<URI> coordinators() {
+        return List.copyOf(coordinators);
+    }
+
+    public JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
         long giveUpAt = System.nanoTime() + patience.toNanos();
         boolean isPlanned = method.equals("POST");
         int waits = 0;
+        boolean renewed = false;
         while (true) {
             URI coordinator = coordinators.get(current);
             Duration timeout = isPlanned ? scriptTimeout.multipliedBy(1L << Math.min(waits, 3)) : ANSWER_TIMEOUT;
             String obstacle;
             try {
                 HttpResponse<byte[]> response = send(method, coordinator.resolve(path), body, timeout);
+                if (response.statusCode() == 401 && !renewed && bearer.renew()) {
+                    renewed = true;
+                    continue;
+                }
                 if (response.statusCode() != 307 && response.statusCode() != 503) {
                     return answer(response);
                 }
@@ -151,6 +160,7 @@ public final class ApiClient {
                 }
                 if (isPlanned && e instanceof HttpTimeoutException && waits < PLANNING_WAITS && leads(coordinator)) {
                     waits++;
+                    renewed = false;
                     giveUpAt = System.nanoTime()
                             + scriptTimeout.multipliedBy(8).plus(patience).toNanos();
                     continue;
@@ -192,7 +202,7 @@ public final class ApiClient {
             throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(uri)
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
-                .header("Authorization", "Bearer " + token)
+                .header("Authorization", "Bearer " + bearer.token())
                 .header("Content-Type", "application/json")
                 .timeout(timeout)
                 .build();
@@ -210,7 +220,9 @@ public final class ApiClient {
 
     private static JsonNode answer(HttpResponse<byte[]> response) throws IOException {
         if (response.statusCode() == 401) {
-            throw new CommandFailure(Exit.REFUSED, "the coordinator does not know this token");
+            throw new CommandFailure(
+                    Exit.REFUSED,
+                    "the coordinator does not know this token, or it has expired\n  hint: Use 'larkspur login', or ask the operator for a new token.");
         }
         JsonNode body;
         try {

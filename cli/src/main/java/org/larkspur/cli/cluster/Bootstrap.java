@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -59,7 +60,7 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
             (conditions.maskedJoins() ? optingIn(policy) : policy).write(node.policy());
         }
         RunFolder.Node first = folder.node(names.getFirst());
-        SortedMap<String, String> tokens = new TokenFile(first.tokens()).issue(analystNames());
+        SortedMap<String, String> tokens = new TokenFile(first.tokens()).issue(analystNames(), Optional.empty());
         for (String name : names) {
             authority.issueToCoordinator(name, HOSTS).save(folder.node(name).keys());
             Files.copy(first.tokens(), folder.node(name).tokens());

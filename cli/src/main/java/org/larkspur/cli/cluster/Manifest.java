@@ -41,7 +41,7 @@ public record Manifest(
 
     /** Speaks as the first analyst. */
     public ApiClient client(Duration patience) throws IOException {
-        return new ApiClient(Https.trusting(ca), api, tokens.get(Collections.min(tokens.keySet())), patience);
+        return new ApiClient(Https.trusting(ca), api, () -> tokens.get(Collections.min(tokens.keySet())), patience);
     }
 
     static void write(RunFolder folder, ClusterLayout layout) throws IOException {

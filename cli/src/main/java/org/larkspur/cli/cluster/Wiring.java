@@ -67,6 +67,8 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
                 node.keys().resolve(Credentials.KEY_FILE),
                 node.keys().resolve(Credentials.AUTHORITY_FILE),
                 node.tokens(),
+                List.of(),
+                layout.tokens().keySet().stream().sorted().limit(1).toList(),
                 Ports.HOST,
                 ports.api(name),
                 ports.hub(name),

@@ -61,6 +61,9 @@ record KeyChecks(Identity node, Path authority, Path certificate, Path key) {
         } catch (GeneralSecurityException e) {
             return Finding.failed("certificate", "was not signed by the authority in " + authority);
         }
+        if (credentials.trust().revoked().filter(list -> list.isRevoked(own)).isPresent()) {
+            return Finding.failed("certificate", "has been revoked; enrol the node again, with a new key");
+        }
         if (!credentials.identity().equals(node)) {
             return Finding.failed(
                     "certificate", "is for " + describe(credentials.identity()) + ", not " + describe(node));

@@ -14,6 +14,8 @@ import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
 import org.larkspur.cli.analyst.JobsCommand;
 import org.larkspur.cli.analyst.LibraryCommand;
+import org.larkspur.cli.analyst.LoginCommand;
+import org.larkspur.cli.analyst.OperatorCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
@@ -46,6 +48,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 110,
         subcommands = {
             DemoCommand.class,
+            LoginCommand.class,
             RunCommand.class,
             ExplainCommand.class,
             DatasetsCommand.class,
@@ -53,6 +56,7 @@ import picocli.CommandLine.ScopeType;
             FetchCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
+            OperatorCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             SiteCommand.class,

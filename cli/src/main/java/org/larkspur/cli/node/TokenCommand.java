@@ -2,22 +2,38 @@ package org.larkspur.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "token",
         description = "Admits and removes analysts. Copy the changed file to every coordinator.",
-        footer = "  larkspur token issue /etc/larkspur/tokens.sha256 ada@bank.example")
+        footer = "  larkspur token issue /etc/larkspur/tokens.sha256 ada@bank.example --days 90")
 public final class TokenCommand extends CommandBase {
     @Command(description = "Prints a new token, this once, and adds its hash to the coordinators' FILE.")
-    void issue(@Parameters(paramLabel = "FILE") Path file, @Parameters(paramLabel = "ANALYST") String analyst)
+    void issue(
+            @Parameters(paramLabel = "FILE") Path file,
+            @Parameters(paramLabel = "ANALYST") String analyst,
+            @Option(names = "--days", paramLabel = "N", description = "It expires after so many days. Default: never.")
+                    Optional<Integer> days)
             throws IOException {
-        out().println(new TokenFile(file).issue(List.of(new AnalystId(analyst))).get(analyst));
+        if (days.orElse(1) < 1) {
+            throw new CommandFailure(Exit.USAGE, "--days must be 1 or more");
+        }
+        Optional<Instant> expiry = days.map(Duration::ofDays).map(Instant.now().truncatedTo(ChronoUnit.SECONDS)::plus);
+        out().println(new TokenFile(file)
+                .issue(List.of(new AnalystId(analyst)), expiry)
+                .get(analyst));
     }
 
     @Command(description = "Takes all of an analyst's tokens out of FILE.")

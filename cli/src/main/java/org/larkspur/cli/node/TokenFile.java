@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,13 +24,14 @@ import org.larkspur.cli.PrivateFile;
 /** The coordinators' list of analysts. It holds each token's hash, so that reading it gives nobody access. */
 public record TokenFile(Path file) {
     /** Returns each analyst's new token, which can never be shown again. */
-    public SortedMap<String, String> issue(List<AnalystId> analysts) throws IOException {
+    public SortedMap<String, String> issue(List<AnalystId> analysts, Optional<Instant> expiry) throws IOException {
         SortedMap<String, String> tokens = new TreeMap<>();
         change(file, lines -> {
             for (AnalystId analyst : analysts) {
                 String token = RandomSecrets.fresh();
                 tokens.put(analyst.name(), token);
-                lines.add(Sha256.hex(token) + " " + analyst.name());
+                lines.add(Sha256.hex(token) + " " + analyst.name()
+                        + expiry.map(time -> " " + time).orElse(""));
             }
         });
         return tokens;
@@ -41,8 +44,8 @@ public record TokenFile(Path file) {
 
     /** Reads a line as the coordinators do. */
     private static boolean admits(String line, AnalystId analyst) {
-        String[] fields = line.strip().split("\\s+", 2);
-        return fields.length == 2 && !fields[0].startsWith("#") && fields[1].equals(analyst.name());
+        String[] fields = line.strip().split("\\s+", 3);
+        return fields.length > 1 && !fields[0].startsWith("#") && fields[1].equals(analyst.name());
     }
 
     /**

@@ -87,7 +87,7 @@ class ApiClientTest {
             }
         });
         ApiClient client = new ApiClient(
-                HttpClient.newHttpClient(), List.of(api), "t0k3n", Duration.ofMinutes(1), Duration.ofMillis(500));
+                HttpClient.newHttpClient(), List.of(api), () -> "t0k3n", Duration.ofMinutes(1), Duration.ofMillis(500));
         assertThat(client.get("/stalls-once").asInt()).isEqualTo(42);
     }
 
@@ -112,7 +112,7 @@ class ApiClientTest {
         ApiClient client = new ApiClient(
                 HttpClient.newHttpClient(),
                 List.of(api),
-                "t0k3n",
+                () -> "t0k3n",
                 Duration.ZERO,
                 Duration.ofMinutes(1),
                 Duration.ofSeconds(1));
@@ -128,7 +128,7 @@ class ApiClientTest {
     }
 
     private static ApiClient client(Duration patience, URI... coordinators) {
-        return new ApiClient(HttpClient.newHttpClient(), List.of(coordinators), "t0k3n", patience);
+        return new ApiClient(HttpClient.newHttpClient(), List.of(coordinators), () -> "t0k3n", patience);
     }
 
     private URI coordinator(Reply... replies) throws IOException {

@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,10 +40,22 @@ class TokenCommandTest {
     }
 
     @Test
+    void aTokenThatExpiresCanStillBeRevoked() throws IOException {
+        Path file = folder.resolve("tokens");
+        Invocation.of("token", "issue", file, "ada", "--days", "90").succeeded();
+        Instant expiry = Instant.parse(Files.readString(file).strip().split(" ", 3)[2]);
+        assertThat(Duration.between(Instant.now(), expiry).toDays()).isEqualTo(89);
+
+        Invocation.of("token", "revoke", file, "ada").succeeded();
+        assertThat(file).isEmptyFile();
+    }
+
+    @Test
     void changesAtTheSameTimeAreAllKept() throws Exception {
         TokenFile tokens = new TokenFile(folder.resolve("tokens"));
         List<Callable<Object>> changes = IntStream.range(0, 16)
-                .<Callable<Object>>mapToObj(n -> () -> tokens.issue(List.of(new AnalystId("analyst-" + n))))
+                .<Callable<Object>>mapToObj(
+                        n -> () -> tokens.issue(List.of(new AnalystId("analyst-" + n)), Optional.empty()))
                 .toList();
         try (ExecutorService shells = Executors.newCachedThreadPool()) {
             for (Future<Object> change : shells.invokeAll(changes)) {

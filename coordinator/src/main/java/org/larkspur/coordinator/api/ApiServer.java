@@ -37,8 +37,8 @@ public final class ApiServer implements AutoCloseable {
         this.ledger = ledger;
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
-        Authenticator authenticator =
-                new Authenticator(new TokenRegistry(config.tokensFile()), connections, new RequestMemory(limits));
+        IdTokens idTokens = new IdTokens(config.signIn());
+        Authenticator authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.startup.showOldJavalinVersionWarning = false;
@@ -55,6 +55,8 @@ public final class ApiServer implements AutoCloseable {
                     authenticator,
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
+            route(settings.routes, authenticator, new OperatorRoutes(jobs));
+            settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
             settings.routes.before("/v1/*", origins::admit);
@@ -112,6 +114,14 @@ public final class ApiServer implements AutoCloseable {
                 "/openapi.yaml",
                 http -> http.contentType("application/yaml")
                         .result(ApiServer.class.getResourceAsStream("openapi.yaml")));
+    }
+
+    private static void route(RoutesConfig routes, Authenticator authenticator, OperatorRoutes operator) {
+        routes.get("/v1/operator/jobs", authenticator.guardForOperators((_, http) -> operator.list(http)));
+        routes.delete("/v1/operator/jobs/{id}", authenticator.guardForOperators(operator::cancel));
+        routes.put("/v1/operator/jobs/{id}/priority", authenticator.guardForOperators(operator::setJobPriority));
+        routes.put(
+                "/v1/operator/analysts/{name}/priority", authenticator.guardForOperators(operator::setAnalystPriority));
     }
 
     private void fail(Exception failure, Context http) {

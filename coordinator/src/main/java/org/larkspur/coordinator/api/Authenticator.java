@@ -6,6 +6,7 @@ import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.eclipse.jetty.io.EndPoint;
 import org.larkspur.algebra.id.AnalystId;
@@ -24,11 +25,16 @@ final class Authenticator {
     }
 
     private final TokenRegistry tokens;
+    private final IdTokens idTokens;
+    private final Set<String> operators;
     private final Connections connections;
     private final RequestMemory memory;
 
-    Authenticator(TokenRegistry tokens, Connections connections, RequestMemory memory) {
-        this.tokens = tokens;
+    Authenticator(ApiConfig config, IdTokens idTokens, Connections connections, RequestMemory memory)
+            throws IOException {
+        this.tokens = new TokenRegistry(config.tokensFile());
+        this.idTokens = idTokens;
+        this.operators = config.operators();
         this.connections = connections;
         this.memory = memory;
     }
@@ -50,6 +56,15 @@ final class Authenticator {
                 connections.end(analyst, connection);
             }
         };
+    }
+
+    Handler guardForOperators(AnalystRoute route) {
+        return guard((caller, http) -> {
+            if (!operators.contains(caller.name())) {
+                throw Rejection.forbidden(caller + " is not an operator");
+            }
+            route.handle(caller, http);
+        });
     }
 
     private static void serve(AnalystRoute route, AnalystId analyst, Context http, RequestMemory.Lease lease)
@@ -83,8 +98,8 @@ final class Authenticator {
     private AnalystId identify(Context http) {
         return Optional.ofNullable(http.header("Authorization"))
                 .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
-                .flatMap(header ->
-                        tokens.ownerOf(header.substring(SCHEME.length()).strip()))
+                .map(header -> header.substring(SCHEME.length()).strip())
+                .flatMap(token -> tokens.ownerOf(token).or(() -> idTokens.ownerOf(token)))
                 .orElseThrow(Rejection::unauthorized);
     }
 }

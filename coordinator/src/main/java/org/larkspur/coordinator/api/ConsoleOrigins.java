@@ -34,7 +34,7 @@ record ConsoleOrigins(Map<String, String> byName) {
         http.header("Access-Control-Allow-Origin", origin).header("Vary", "Origin");
         if (http.method() == HandlerType.OPTIONS) {
             http.status(204)
-                    .header("Access-Control-Allow-Methods", "GET, DELETE")
+                    .header("Access-Control-Allow-Methods", "GET, PUT, DELETE")
                     .header("Access-Control-Allow-Headers", "Authorization")
                     .header("Access-Control-Max-Age", PREFLIGHT_SECONDS)
                     .skipRemainingHandlers();

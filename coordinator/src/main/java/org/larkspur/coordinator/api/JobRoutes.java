@@ -47,7 +47,7 @@ final class JobRoutes {
     }
 
     void list(AnalystId analyst, Context http) {
-        int limit = (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
+        int limit = limit(http);
         String cursor = http.queryParam("before");
         JobCursor before = cursor == null
                 ? JobCursor.NEWEST
@@ -145,7 +145,11 @@ final class JobRoutes {
         return status.orElseThrow(() -> Rejection.notFound("job"));
     }
 
-    private static JobId id(Context http) {
+    static int limit(Context http) {
+        return (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
+    }
+
+    static JobId id(Context http) {
         try {
             return new JobId(http.pathParam("id"));
         } catch (IllegalArgumentException _) {

@@ -50,8 +50,12 @@ final class Rejection extends RuntimeException {
         return of(
                 401,
                 "UNAUTHORIZED",
-                "the token is missing, unknown or revoked",
+                "the token is missing, unknown, expired or revoked",
                 "Send 'Authorization: Bearer <token>'.");
+    }
+
+    static Rejection forbidden(String message) {
+        return new Rejection(403, new JobError(ErrorCode.POLICY_DENIED, message, "Ask whoever runs the coordinators."));
     }
 
     static Rejection notFound(String what) {

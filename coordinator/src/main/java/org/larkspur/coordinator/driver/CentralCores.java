@@ -17,7 +17,7 @@ import org.larkspur.language.value.MemoryAccount;
  * hold their working memory, and all would reach the sites late ({@code journal/1613}).
  *
  * <p>A short stretch between two round trips never waits. Of the others, the job that has computed least goes first. A job that
- * keeps a core for long goes on without counting, so none can hold the others up, even if it waits for memory.
+ * keeps a core for long goes on without counting, so none can hold the others up.
  */
 final class CentralCores {
     private final int cores;
@@ -75,11 +75,6 @@ final class CentralCores {
                 awaitCore();
             }
             memory.hold(part, cells);
-        }
-
-        @Override
-        public void beforeWaiting(Runnable giveUp) {
-            memory.beforeWaiting(giveUp);
         }
 
         /** The sites, for whose replies the job gives up its core. */

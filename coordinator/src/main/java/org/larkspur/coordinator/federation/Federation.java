@@ -32,6 +32,9 @@ public interface Federation extends AutoCloseable {
         return 0;
     }
 
+    /** Lets go of the last round trip, which may be unfinished, for an attempt that is suspended. */
+    default void dropLastAnswers() {}
+
     /** Frees the attempt's pins and intermediates, without waiting for any site. */
     @Override
     void close();

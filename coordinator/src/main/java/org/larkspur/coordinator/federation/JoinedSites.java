@@ -95,6 +95,11 @@ final class JoinedSites implements Federation {
     }
 
     @Override
+    public void dropLastAnswers() {
+        pinned.dropLastAnswers();
+    }
+
+    @Override
     public void close() {
         pinned.close();
     }

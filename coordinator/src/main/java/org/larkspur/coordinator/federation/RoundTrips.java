@@ -93,6 +93,11 @@ final class RoundTrips {
         return open;
     }
 
+    /** No reply matches the new stamp. The sites that owed one are still what the attempt is waiting for. */
+    void dropLastAnswers() {
+        open = new ReplyCollector(new Stamp(attempt, 0, 0), Set.copyOf(open.owing()));
+    }
+
     boolean hasAsked(SiteId site) {
         return asked.contains(site);
     }

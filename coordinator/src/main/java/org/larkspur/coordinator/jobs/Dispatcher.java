@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +12,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
+import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +38,7 @@ final class Dispatcher {
         final CountDownLatch settled = new CountDownLatch(1);
 
         Attempt attempt;
+        boolean hasThread;
         Future<?> deadline;
 
         Tracked(Job job) {
@@ -51,21 +57,31 @@ final class Dispatcher {
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
     private final Scheduler.Repetition checkpointing;
     private final ThreadFactory threads;
+    private final Function<AttemptId, Optional<String>> waitReasons;
     private boolean stopped;
     private boolean lacksThreads;
 
-    Dispatcher(LeaderTerm leaderTerm, JobDocuments documents, Engine engine, JobLimits limits, ThreadFactory threads) {
+    Dispatcher(
+            LeaderTerm leaderTerm,
+            Ledger ledger,
+            Engine engine,
+            JobLimits limits,
+            Function<AttemptId, Optional<String>> waitReasons,
+            ThreadFactory threads) {
+        JobDocuments documents = new JobDocuments(ledger);
+        this.waitReasons = waitReasons;
         this.leaderTerm = leaderTerm;
         this.threads = threads;
         // Now, since there may be no thread to be had when it is needed.
         deadlines.prestartCoreThread();
-        // The rest of the heap is for one job's overdraft, for planning, for copies of tables, and for the collector.
+        // The rest of the heap is for one very large job, for planning, for copies of tables, and for the collector.
         JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
         Checkpointer checkpointer = new Checkpointer(leaderTerm);
-        context = new Attempt.Context(leaderTerm, documents, engine, limits, memory, checkpointer);
+        context = new Attempt.Context(
+                leaderTerm, documents, engine, limits, memory, checkpointer, new Priorities(ledger, leaderTerm));
         checkpointing = Scheduler.system().every(Checkpointer.PERIOD, checkpointer::storeWhatIsDue);
         this.limits = limits;
-        queue = new FairQueue(limits);
+        queue = new FairQueue(limits, context.priorities()::of);
         outages = new OutageWatch(documents, engine);
         deadlines.setRemoveOnCancelPolicy(true);
         long rest = BETWEEN_TRIES_TO_START.toMillis();
@@ -74,6 +90,10 @@ final class Dispatcher {
 
     LeaderTerm leaderTerm() {
         return leaderTerm;
+    }
+
+    Priorities priorities() {
+        return context.priorities();
     }
 
     /** Submissions that are still on their way into the ledger are not counted, so the limits are not exact. */
@@ -102,10 +122,14 @@ final class Dispatcher {
         LOG.info("job {}: told to end with {}", id, failure.code());
         synchronized (this) {
             Tracked job = tracked.get(id);
-            if (job != null && job.attempt != null) {
+            if (job == null) {
+                return;
+            }
+            JobMetrics.ended(job.job.acceptedAt(), failure.code());
+            if (job.hasThread) {
                 job.attempt.abandon();
                 job.settled.countDown();
-            } else if (job != null) {
+            } else {
                 release(job);
             }
         }
@@ -122,7 +146,15 @@ final class Dispatcher {
         return attempt(id).map(Attempt::progress).orElse(AttemptReport.BLANK);
     }
 
-    synchronized Optional<String> reasonToWait(Job job) {
+    long memoryOf(JobId id) {
+        return attempt(id).map(Attempt::memory).orElse(0L);
+    }
+
+    Optional<String> reasonToWait(Job job) {
+        return waitReasons.apply(new AttemptId(job.id(), job.attempt())).or(() -> reasonToWaitHere(job));
+    }
+
+    private synchronized Optional<String> reasonToWaitHere(Job job) {
         return attempt(job.id())
                 .filter(Attempt::waitsForMemory)
                 .map(_ -> "memory at the coordinator, which other jobs hold")
@@ -131,12 +163,18 @@ final class Dispatcher {
                                 lacksThreads ? "a thread, which the coordinator's system refuses just now" : turn));
     }
 
-    synchronized int running() {
-        return queue.running();
-    }
-
-    synchronized int waiting() {
-        return queue.waiting();
+    synchronized JobLoad load() {
+        Duration longestWait = tracked.values().stream()
+                .filter(job -> !job.hasThread || job.attempt.waitsForMemory())
+                .map(job -> JobMetrics.since(job.job.acceptedAt()))
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+        return new JobLoad(
+                queue.running(),
+                queue.waiting(),
+                context.memory().waiting(),
+                context.memory().held(),
+                longestWait);
     }
 
     synchronized void stop() {
@@ -163,15 +201,24 @@ final class Dispatcher {
         Map<JobId, Availability> surveyed = outages.survey(jobsIfAnyWaits());
         synchronized (this) {
             queue.note(surveyed);
-            Map<JobMemory.Account, Availability> accounts = new HashMap<>();
-            surveyed.forEach((id, sites) -> attempt(id).ifPresent(attempt -> accounts.put(attempt.account(), sites)));
-            context.memory().note(accounts);
+            queue.inTheWay().forEach(id -> attempt(id).ifPresent(Attempt::suspend));
+            if (runningWith(surveyed, Availability.AVAILABLE).anyMatch(Attempt::waitsForMemory)) {
+                runningWith(surveyed, Availability.DELAYED)
+                        .filter(attempt -> attempt.memory() > 0)
+                        .forEach(Attempt::suspend);
+            }
             startWhatFits();
         }
     }
 
+    private Stream<Attempt> runningWith(Map<JobId, Availability> surveyed, Availability sites) {
+        return tracked.values().stream()
+                .filter(job -> job.hasThread && surveyed.get(job.job.id()) == sites)
+                .map(job -> job.attempt);
+    }
+
     private synchronized Set<JobId> jobsIfAnyWaits() {
-        return queue.waiting() > 0 || context.memory().isShort() ? Set.copyOf(tracked.keySet()) : Set.of();
+        return queue.waiting() > 0 || context.memory().waiting() > 0 ? Set.copyOf(tracked.keySet()) : Set.of();
     }
 
     private synchronized void startWhatFits() {
@@ -182,9 +229,10 @@ final class Dispatcher {
             }
             Tracked job = tracked.get(next.get());
             try {
-                Attempt attempt = new Attempt(context, job.job);
-                attempt.start(threads, () -> release(job));
+                Attempt attempt = job.attempt != null ? job.attempt : new Attempt(context, job.job);
+                attempt.start(threads, () -> threadEnded(job));
                 job.attempt = attempt;
+                job.hasThread = true;
                 lacksThreads = false;
             } catch (RuntimeException | OutOfMemoryError e) {
                 queue.putBack(job.job.analyst(), job.job.id());
@@ -194,13 +242,28 @@ final class Dispatcher {
                 }
                 return;
             }
-            job.deadline = deadlines.schedule(
-                    () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
+            if (job.deadline == null) {
+                job.deadline = deadlines.schedule(
+                        () -> fail(job.job.id(), outOfTime()), limits.runTime().toMillis(), TimeUnit.MILLISECONDS);
+            }
         }
     }
 
     /** A cancelled job keeps its place until its thread has really gone. */
+    private synchronized void threadEnded(Tracked job) {
+        job.hasThread = false;
+        if (job.attempt.isSuspended()) {
+            queue.putBack(job.job.analyst(), job.job.id());
+            startWhatFits();
+        } else {
+            release(job);
+        }
+    }
+
     private synchronized void release(Tracked job) {
+        if (job.attempt != null) {
+            job.attempt.closeIfSuspended();
+        }
         if (job.deadline != null) {
             job.deadline.cancel(false);
         }

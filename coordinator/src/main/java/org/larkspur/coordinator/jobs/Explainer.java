@@ -12,7 +12,6 @@ import java.util.concurrent.TimeoutException;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.driver.Engine;
-import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.budget.PlanningBudget;
 
@@ -59,9 +58,8 @@ final class Explainer implements AutoCloseable {
             return workers.submit(() -> {
                 try (Permit _ = Permit.await(working);
                         JobMemory.Account account =
-                                memory.open(request.submission().analyst())) {
-                    return ScopedValue.where(MemoryAccount.OF_JOB, account)
-                            .call(() -> engine.explain(request.submission(), request.options()));
+                                memory.open(request.submission().analyst(), () -> 0)) {
+                    return account.run(() -> engine.explain(request.submission(), request.options()), () -> {});
                 }
             });
         } catch (OutOfMemoryError _) {

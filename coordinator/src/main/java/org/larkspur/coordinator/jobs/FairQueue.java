@@ -1,32 +1,38 @@
 package org.larkspur.coordinator.jobs;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.federation.Availability;
 
 /**
- * Decides which job runs next: the oldest of the analyst who has the fewest running. A running job that needs a missing
- * site lends its place to one that does not. A job that would only wait too borrows none, so it costs no thread. Not
+ * Decides which job runs next: one of the highest priority, and of those the oldest of the analyst who has the fewest running.
+ * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. Not
  * thread-safe.
  */
 final class FairQueue {
-    /** A job that has lent its place keeps its thread, so the loans need a limit too. */
+    /** Bounds the jobs that start out of turn, only to fail. */
     private static final int MOST_JOBS_TO_A_PLACE = 2;
+
+    private record Candidate(AnalystId analyst, JobId job, int priority, int running) {}
 
     private static final class Share {
         final LinkedHashSet<JobId> waiting = new LinkedHashSet<>();
-        final Set<JobId> running = new HashSet<>();
+        final LinkedHashSet<JobId> running = new LinkedHashSet<>();
     }
 
     private final JobLimits limits;
+    private final ToIntBiFunction<AnalystId, JobId> priorities;
     /** The analyst who was served last comes last, which settles ties. */
     private final LinkedHashMap<AnalystId, Share> shares = new LinkedHashMap<>();
 
@@ -34,7 +40,8 @@ final class FairQueue {
     private int running;
     private int waiting;
 
-    FairQueue(JobLimits limits) {
+    FairQueue(JobLimits limits, ToIntBiFunction<AnalystId, JobId> priorities) {
+        this.priorities = priorities;
         this.limits = limits;
     }
 
@@ -45,57 +52,78 @@ final class FairQueue {
 
     /** Takes a job that may start, and counts it as running. */
     Optional<JobId> next() {
-        return nextInTurn().or(this::nextInALentPlace);
+        return nextInTurn().or(this::nextToFail).map(next -> start(next.analyst, next.job));
     }
 
-    /** Replaces what was known. A job that is not listed neither lends nor borrows. */
+    /** Replaces what was known of the jobs' sites. A job that is not listed comes after those that are known to get on. */
     void note(Map<JobId, Availability> surveyed) {
         availability = surveyed;
     }
 
-    private Optional<JobId> nextInTurn() {
-        if (waiting == 0 || running >= limits.running()) {
+    /** As many running jobs that need a missing site as there are others waiting for their places, the newest first. */
+    Set<JobId> inTheWay() {
+        Set<JobId> found = new HashSet<>();
+        long wanted = 0;
+        for (Share share : shares.values()) {
+            long able = withSites(share.waiting, Availability.AVAILABLE).count();
+            int free = limits.runningPerAnalyst() - share.running.size();
+            List<JobId> own = delayed(share)
+                    .limit(able == 0 ? 0 : Math.max(0, able - free))
+                    .toList();
+            found.addAll(own);
+            wanted += Math.clamp(free + own.size(), 0L, able);
+        }
+        long lacking = wanted == 0 ? 0 : wanted - (limits.running() - running) - found.size();
+        found.addAll(shares.values().stream()
+                .flatMap(this::delayed)
+                .filter(job -> !found.contains(job))
+                .limit(Math.max(0, lacking))
+                .toList());
+        return found;
+    }
+
+    private Stream<JobId> delayed(Share share) {
+        return withSites(share.running.reversed(), Availability.DELAYED);
+    }
+
+    private Stream<JobId> withSites(Set<JobId> jobs, Availability sites) {
+        return jobs.stream().filter(job -> availability.get(job) == sites);
+    }
+
+    private Optional<Candidate> nextInTurn() {
+        if (running >= limits.running()) {
             return Optional.empty();
         }
-        return shares.keySet().stream()
-                .filter(analyst -> !shares.get(analyst).waiting.isEmpty() && !isAtCap(analyst))
-                .min(Comparator.comparingInt(
-                        analyst -> shares.get(analyst).running.size()))
-                .map(analyst -> start(analyst, shares.get(analyst).waiting.getFirst()));
+        return first(limits.runningPerAnalyst(), job -> availability.get(job) == Availability.AVAILABLE)
+                .or(() -> first(limits.runningPerAnalyst(), job -> !availability.containsKey(job)));
     }
 
-    /** A job whose site is unreachable needs no lender: it will fail at once, and should not have to wait for that. */
-    private Optional<JobId> nextInALentPlace() {
-        if (availability.isEmpty() || running >= MOST_JOBS_TO_A_PLACE * limits.running()) {
+    /** A job whose site is unreachable will fail at once, and should not have to wait for that. */
+    private Optional<Candidate> nextToFail() {
+        return availability.isEmpty() || running >= MOST_JOBS_TO_A_PLACE * limits.running()
+                ? Optional.empty()
+                : first(
+                        MOST_JOBS_TO_A_PLACE * limits.runningPerAnalyst(),
+                        job -> availability.get(job) == Availability.UNREACHABLE);
+    }
+
+    private Optional<Candidate> first(int mostPerAnalyst, Predicate<JobId> mayStart) {
+        if (waiting == 0) {
             return Optional.empty();
         }
-        Map<AnalystId, Integer> working = new HashMap<>();
-        shares.forEach((analyst, share) -> working.put(analyst, working(share)));
-        boolean hasRoom = working.values().stream().mapToInt(Integer::intValue).sum() < limits.running();
-        for (AnalystId analyst : shares.keySet().stream()
-                .sorted(Comparator.comparing(working::get))
-                .toList()) {
-            Share share = shares.get(analyst);
-            if (share.running.size() < MOST_JOBS_TO_A_PLACE * limits.runningPerAnalyst()) {
-                boolean mayBorrow = hasRoom && working.get(analyst) < limits.runningPerAnalyst();
-                for (JobId job : share.waiting) {
-                    Availability sites = availability.get(job);
-                    if (sites == Availability.UNREACHABLE || (mayBorrow && sites == Availability.AVAILABLE)) {
-                        return Optional.of(start(analyst, job));
-                    }
-                }
-            }
-        }
-        return Optional.empty();
+        return shares.entrySet().stream()
+                .filter(share -> share.getValue().running.size() < mostPerAnalyst)
+                .flatMap(share -> candidates(share.getKey(), share.getValue()))
+                .filter(next -> mayStart.test(next.job))
+                .min(Comparator.<Candidate>comparingInt(next -> -next.priority).thenComparingInt(Candidate::running));
     }
 
-    private int working(Share share) {
-        return (int) share.running.stream()
-                .filter(job -> availability.get(job) != Availability.DELAYED)
-                .count();
+    private Stream<Candidate> candidates(AnalystId analyst, Share share) {
+        return share.waiting.stream()
+                .map(job -> new Candidate(analyst, job, priorities.applyAsInt(analyst, job), share.running.size()));
     }
 
-    /** For a job that could not start after all. It keeps its turn. */
+    /** For a job that could not start after all, or has given up its place. It keeps its turn. */
     void putBack(AnalystId analyst, JobId job) {
         Share share = shares.get(analyst);
         share.running.remove(job);
@@ -120,6 +148,9 @@ final class FairQueue {
     Optional<String> reasonToWait(AnalystId analyst, JobId job) {
         if (!shares.containsKey(analyst) || !shares.get(analyst).waiting.contains(job)) {
             return Optional.empty();
+        }
+        if (availability.get(job) == Availability.DELAYED) {
+            return Optional.of("a site that it needs, which cannot be reached just now");
         }
         return Optional.of(
                 isAtCap(analyst)

@@ -76,6 +76,12 @@ public final class JobDocuments {
                 ledger.pieces(id, Document.RECOVERY), index -> ledger.readPiece(id, Document.RECOVERY, index));
     }
 
+    /** Has the log store all its replies, and answer the attempt's next run from them. */
+    void rewind(JobId id, RecoveryLog log) throws InterruptedException {
+        log.suspend();
+        log.replayFrom(ledger.pieces(id, Document.RECOVERY), index -> ledger.readPiece(id, Document.RECOVERY, index));
+    }
+
     void checkRoomForJob(AnalystId analyst) {
         if (ledger.isFullFor(analyst)) {
             throw new Overloaded(SHARE_IS_FULL, WAIT_FOR_ROOM);

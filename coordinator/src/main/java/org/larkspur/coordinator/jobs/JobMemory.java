@@ -1,77 +1,125 @@
 package org.larkspur.coordinator.jobs;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.language.value.MemoryAccount;
 
 /**
- * The heap that jobs share for their matrices and their sites' answers. A job that needs more than is left waits. Since
- * it waits while it holds some, one job at a time may overdraw: that one never waits, and frees its memory in the end.
- * The overdraft goes round the analysts, and to each one's job that has waited longest, so none starves.
+ * The heap that jobs share for their matrices and their sites' answers. No job waits while it holds any. One that needs more
+ * than is free is suspended: it drops all that it has, and runs again from its start once that much is reserved for it.
  *
- * <p>A job may hold its memory for hours, and cannot be made to give it up. So an analyst's jobs together take no more than
- * they leave free, and one who has a single job that takes more gets no overdraft for another.
+ * <p>A running job is suspended for a waiting one's sake if its priority is lower, if its analyst has more than a fair share,
+ * or if it has had its turn. Each turn is four times as long as the job's last, so every job ends.
  */
 final class JobMemory {
-    /** A job that holds more than so small a part of the whole leaves a third to those that hold less. */
+    static final Duration FIRST_TURN = Duration.ofSeconds(30);
+    private static final int GROWTH_OF_A_TURN = 4;
+    private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
+    /** A job that holds no more than this part of the whole is small. The last eighth is kept for such jobs. */
     private static final int SMALL_JOBS_THAT_FIT = 64;
 
-    /** So many of an analyst's small jobs go ahead even when the analyst's share is used up. */
-    private static final int SMALL_JOBS_BEYOND_A_SHARE = 4;
+    interface Work<T> {
+        T run() throws InterruptedException;
+    }
 
-    /** So many small jobs go beyond the limit while jobs that wait for a missing site hold as much. */
-    private static final int SMALL_JOBS_BEYOND_THE_LIMIT = 8;
+    interface Pause {
+        void prepare() throws InterruptedException;
+    }
 
-    /** What one analyst's jobs hold, an overdraft included. */
+    /** Unwinds the job's thread. It is no {@link LarkspurException}, so nothing takes it for the script's failure. */
+    private static final class Suspended extends RuntimeException {
+        Suspended() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** What is counted for one analyst's jobs. */
     private static final class Share {
-        long held;
-        long heldBySmallJobs;
-        int hugeJobs;
-        long lastOverdraft;
+        long counted;
     }
 
     private final Map<AnalystId, Share> shares = new HashMap<>();
+    private final SequencedSet<Account> holders = new LinkedHashSet<>();
+    private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private final long limit;
     private final long mostForOneJob;
-    private final SequencedSet<Account> waiting = new LinkedHashSet<>();
-    private Map<Account, Availability> availability = Map.of();
+    private final LongSupplier nanos;
     private long used;
-    private long overdrafts;
-    private Account overdrawn;
-    /** The job from which the present overdraft was taken. It may stay beyond its analyst's share meanwhile. */
-    private Account gaveWay;
+    private long lastReview;
+    /** Whether what comes free is being gathered for a waiting job. */
+    private boolean gathering;
 
     JobMemory(long limitBytes) {
-        this(limitBytes, Runtime.getRuntime().maxMemory() / 8 * 5);
+        this(limitBytes, Runtime.getRuntime().maxMemory() / 8 * 5, System::nanoTime);
     }
 
-    /** @param mostForOneJob no waiting could make room for more, and an overdraft beyond it would fill the heap */
-    JobMemory(long limitBytes, long mostForOneJob) {
+    /**
+     * @param mostForOneJob may exceed the limit. A job counts for half of the limit at most, and two such jobs never fit
+     *     together, so the heap needs room for one of them and the other half
+     */
+    JobMemory(long limitBytes, long mostForOneJob, LongSupplier nanos) {
         this.limit = limitBytes;
         this.mostForOneJob = mostForOneJob;
+        this.nanos = nanos;
     }
 
     /** What one job holds. */
     final class Account implements MemoryAccount, AutoCloseable {
         private final Map<Object, Long> parts = new IdentityHashMap<>();
+        private final Semaphore admitted = new Semaphore(0);
         private final Share share;
-        private long held;
-        private Runnable giveUp = () -> {};
+        private final IntSupplier priorityNow;
+        private int priority;
+        private volatile long held;
+        private long counted;
+        private long reserved;
+        /** What is to be reserved if it is suspended: at least the most that it has asked for. */
+        private long needed;
 
-        private Account(Share share) {
+        private long turn = FIRST_TURN.toNanos();
+        /** When it began to hold, or to wait. */
+        private long since;
+
+        private volatile boolean suspended;
+
+        private Account(Share share, IntSupplier priorityNow) {
             this.share = share;
+            this.priorityNow = priorityNow;
+        }
+
+        /**
+         * Runs the work on this account, again after each suspension. What it holds at its end stays held.
+         *
+         * @param pause is run after each suspension, when the work holds nothing
+         */
+        <T> T run(Work<T> work, Pause pause) throws InterruptedException {
+            while (true) {
+                try {
+                    return ScopedValue.where(MemoryAccount.OF_JOB, this).call(work::run);
+                } catch (Suspended _) {
+                    close();
+                    pause.prepare();
+                    awaitRoom(this);
+                }
+            }
         }
 
         @Override
-        public void hold(Object part, long cells) throws InterruptedException {
+        public void hold(Object part, long cells) {
             long more = cells * Double.BYTES - parts.getOrDefault(part, 0L);
             if (more > 0 && held + more > mostForOneJob) {
                 throw new LarkspurException(
@@ -80,15 +128,16 @@ final class JobMemory {
                                 .formatted(mostForOneJob >> 20),
                         "Use smaller matrices, or fewer at a time, or ask the operator for a larger heap.");
             }
+            if (suspended || (more != 0 && !change(this, held + more))) {
+                throw new Suspended();
+            }
             if (more != 0) {
-                change(this, more);
                 parts.put(part, cells * Double.BYTES);
             }
         }
 
-        @Override
-        public void beforeWaiting(Runnable action) {
-            giveUp = action;
+        long held() {
+            return held;
         }
 
         boolean isWaiting() {
@@ -97,162 +146,186 @@ final class JobMemory {
             }
         }
 
-        /** Gives back all that the job holds, and lets go of the parts themselves. */
-        void clear() {
-            parts.clear();
-            giveUp = () -> {};
-            synchronized (JobMemory.this) {
-                add(this, -held);
-            }
-        }
-
+        /** Gives back all that the job holds, and lets go of the parts themselves. The account can be used again. */
         @Override
         public void close() {
-            clear();
-        }
-    }
-
-    synchronized Account open(AnalystId analyst) {
-        return new Account(shares.computeIfAbsent(analyst, _ -> new Share()));
-    }
-
-    /** Whether a job waits, or would have to but for what is allowed during an outage. */
-    synchronized boolean isShort() {
-        return !waiting.isEmpty() || used > roomForLargeJobs() / 2;
-    }
-
-    /** Replaces what was known of the jobs' sites. */
-    synchronized void note(Map<Account, Availability> surveyed) {
-        availability = surveyed;
-        if (!surveyed.isEmpty()) {
-            notifyAll();
-        }
-    }
-
-    private synchronized void change(Account account, long more) throws InterruptedException {
-        try {
-            while (more > 0
-                    && account != overdrawn
-                    && !fits(account, account.held + more)
-                    && !fitsBesideDelayedJobs(account, more)) {
-                waiting.add(account);
-                if (overdrawn == null) {
-                    grantOverdraft();
-                } else if (mayTakeOver(account)) {
-                    gaveWay = overdrawn;
-                    overdraw(account);
-                }
-                if (overdrawn != account) {
-                    account.giveUp.run();
-                    wait();
-                }
-            }
-        } finally {
-            if (waiting.remove(account) && account == overdrawn) {
-                // Only now can the others tell whether they may take over.
-                notifyAll();
+            parts.clear();
+            synchronized (JobMemory.this) {
+                waiting.remove(this);
+                admitted.drainPermits();
+                suspended = false;
+                count(this, 0, 0);
+                review();
             }
         }
-        add(account, more);
     }
 
-    /** At most one job is huge, and it may always overdraw, so some job can always go on. */
-    private void grantOverdraft() {
-        waiting.stream()
-                .filter(this::mayOverdraw)
-                .min(Comparator.comparingLong(next -> next.share.lastOverdraft))
-                .ifPresent(this::overdraw);
+    synchronized Account open(AnalystId analyst, IntSupplier priority) {
+        return new Account(shares.computeIfAbsent(analyst, _ -> new Share()), priority);
     }
 
-    private boolean mayOverdraw(Account account) {
-        return account.share.hugeJobs == 0 || isHuge(account.held);
+    synchronized int waiting() {
+        return waiting.size();
     }
 
-    /**
-     * A job that is beyond only its analyst's share takes none of the heap's room for an overdraft. That room then goes to
-     * an analyst who holds less. What the job needs is not known until it has woken and taken it.
-     */
-    private boolean mayTakeOver(Account account) {
-        return !waiting.contains(overdrawn)
-                && used <= roomForLargeJobs()
-                && account.share.held < overdrawn.share.held
-                && mayOverdraw(account);
+    synchronized long held() {
+        return holders.stream().mapToLong(Account::held).sum();
     }
 
-    private void overdraw(Account account) {
-        overdrawn = account;
-        account.share.lastOverdraft = ++overdrafts;
-        notifyAll();
-    }
-
-    /** The overdraft is not held against the others: the heap has room for one job beside the limit. */
-    private boolean fits(Account account, long holding) {
-        Account excused = overdrawn == account ? null : overdrawn;
-        long more = holding - account.held;
-        long all = used + more - (excused == null ? 0 : excused.held);
-        Share share = account.share;
-        if (all > (isSmall(holding) ? limit : roomForLargeJobs())) {
+    /** @return false if there is no room. The reservation then at least doubles, so that happens to a job only a few times */
+    private synchronized boolean change(Account account, long held) {
+        account.needed = Math.max(account.needed, held);
+        long more = countedFor(held) - account.counted;
+        if (more > 0 && used + more > roomToGrow(account, held)) {
+            account.needed = Math.max(account.needed, 2 * account.reserved);
+            account.suspended = true;
             return false;
         }
-        long own = share.held + more - (excused == null || excused.share != share ? 0 : excused.held);
-        boolean onlyJob = share.held == account.held;
-        return onlyJob
-                || account == gaveWay
-                || own <= roomForLargeJobs() - all
-                || (isSmall(holding)
-                        && share.heldBySmallJobs + more <= limit / SMALL_JOBS_THAT_FIT * SMALL_JOBS_BEYOND_A_SHARE);
+        count(account, held, account.reserved);
+        return true;
     }
 
-    /** Jobs that wait for a missing site free nothing until the outage ends, which a small job should not have to await. */
-    private boolean fitsBesideDelayedJobs(Account account, long more) {
-        if (availability.get(account) != Availability.AVAILABLE || !isSmall(account.held + more)) {
-            return false;
+    /** A job that is already large has more to lose than one that has just begun, so it may go further. */
+    private long roomToGrow(Account account, long held) {
+        long small = limit / SMALL_JOBS_THAT_FIT;
+        if (held <= small) {
+            return limit;
         }
-        long delayed = 0;
-        long ownSmallJobs = account.share.heldBySmallJobs + more;
-        for (Map.Entry<Account, Availability> job : availability.entrySet()) {
-            Account other = job.getKey();
-            if (job.getValue() == Availability.DELAYED) {
-                delayed += other == overdrawn ? 0 : other.held;
-                ownSmallJobs -= other.share == account.share && isSmall(other.held) ? other.held : 0;
+        if (account.counted > small) {
+            return limit / 8 * 7;
+        }
+        return gathering ? 0 : roomToBegin();
+    }
+
+    private long roomToBegin() {
+        return limit / 4 * 3;
+    }
+
+    private long countedFor(long bytes) {
+        return Math.min(bytes, limit / 2);
+    }
+
+    private void count(Account account, long held, long reserved) {
+        long more = countedFor(Math.max(held, reserved)) - account.counted;
+        account.held = held;
+        account.reserved = reserved;
+        account.counted += more;
+        account.share.counted += more;
+        used += more;
+        if (account.counted == 0) {
+            holders.remove(account);
+        } else if (holders.add(account)) {
+            account.since = nanos.getAsLong();
+        }
+    }
+
+    private void awaitRoom(Account account) throws InterruptedException {
+        synchronized (this) {
+            account.since = nanos.getAsLong();
+            waiting.add(account);
+            review();
+        }
+        while (!account.admitted.tryAcquire(BETWEEN_REVIEWS.toMillis(), TimeUnit.MILLISECONDS)) {
+            reviewIfDue();
+        }
+    }
+
+    /** Turns end, priorities change and jobs shrink without anything else calling for a review. */
+    synchronized void reviewIfDue() {
+        if (nanos.getAsLong() - lastReview >= BETWEEN_REVIEWS.toNanos()) {
+            review();
+        }
+    }
+
+    private void review() {
+        lastReview = nanos.getAsLong();
+        gathering = false;
+        if (!waiting.isEmpty()) {
+            // Read once, since a priority that changed during a sort would break it.
+            List.of(waiting, holders).forEach(jobs -> jobs.forEach(job -> job.priority = job.priorityNow.getAsInt()));
+            for (Account next = nextThatFits(); next != null; next = nextThatFits()) {
+                waiting.remove(next);
+                count(next, 0, next.needed);
+                next.admitted.release();
             }
         }
-        long smallJob = limit / SMALL_JOBS_THAT_FIT;
-        long all = used + more - (overdrawn == null ? 0 : overdrawn.held);
-        return all <= limit + Math.min(delayed, smallJob * SMALL_JOBS_BEYOND_THE_LIMIT)
-                && ownSmallJobs <= smallJob * SMALL_JOBS_BEYOND_A_SHARE;
     }
 
-    private long roomForLargeJobs() {
-        return limit / 3 * 2;
-    }
-
-    private boolean isSmall(long holding) {
-        return holding <= limit / SMALL_JOBS_THAT_FIT;
-    }
-
-    private boolean isHuge(long holding) {
-        return holding > roomForLargeJobs() / 2;
-    }
-
-    private void add(Account account, long more) {
-        count(account, -1);
-        account.held += more;
-        count(account, 1);
-        boolean settled = account == overdrawn && (account.held == 0 || fits(account, account.held));
-        if (settled) {
-            overdrawn = null;
-            gaveWay = null;
+    /** Null if none does, or if room is being made for one. A job for which none can be made is passed by smaller ones. */
+    private Account nextThatFits() {
+        List<Account> inTurn = new ArrayList<>(waiting);
+        inTurn.sort(Comparator.<Account>comparingInt(job -> -job.priority).thenComparingLong(job -> job.share.counted));
+        long leastInVain = Long.MAX_VALUE;
+        for (Account job : inTurn) {
+            long lacking = used + countedFor(job.needed) - roomToBegin();
+            if (lacking <= 0) {
+                return job;
+            }
+            if (lacking < leastInVain && (suspendOthersFor(job, lacking) || willSoonFit(job, lacking))) {
+                gathering = true;
+                return null;
+            }
+            leastInVain = Math.min(leastInVain, lacking);
         }
-        if (settled || more < 0) {
-            notifyAll();
-        }
+        return null;
     }
 
-    private void count(Account account, int sign) {
-        used += sign * account.held;
-        account.share.held += sign * account.held;
-        account.share.heldBySmallJobs += isSmall(account.held) ? sign * account.held : 0;
-        account.share.hugeJobs += isHuge(account.held) ? sign : 0;
+    /** Takes the newest jobs of the analysts who hold most, which have least to replay. It takes none unless that is enough. */
+    private boolean suspendOthersFor(Account job, long lacking) {
+        List<Account> candidates = new ArrayList<>(holders.reversed());
+        candidates.sort(Comparator.<Account, Boolean>comparing(other -> !other.suspended)
+                .thenComparingInt(other -> other.priority)
+                .thenComparingLong(other -> -other.share.counted));
+        Map<Share, Long> left = new HashMap<>();
+        List<Account> chosen = new ArrayList<>();
+        long freed = 0;
+        for (Account other : candidates) {
+            long ofItsAnalyst = left.getOrDefault(other.share, other.share.counted);
+            if (freed < lacking && (other.suspended || mustGiveWay(other, ofItsAnalyst, job))) {
+                left.put(other.share, ofItsAnalyst - other.counted);
+                chosen.add(other);
+                freed += other.counted;
+            }
+        }
+        if (freed >= lacking) {
+            chosen.forEach(this::suspend);
+        }
+        return freed >= lacking;
+    }
+
+    private boolean mustGiveWay(Account holder, long ofItsAnalyst, Account job) {
+        if (holder.priority != job.priority) {
+            return holder.priority < job.priority;
+        }
+        // An analyst who holds nothing gets room for one job of any size, if the others can each keep a job.
+        long leastLeft = job.share.counted == 0 ? 1 : job.share.counted + countedFor(job.needed);
+        return ofItsAnalyst - holder.counted >= leastLeft || (takesTurnsWith(holder, job) && timeLeft(holder) <= 0);
+    }
+
+    /** Otherwise a stream of short jobs could keep a large one waiting for ever. */
+    private boolean willSoonFit(Account job, long lacking) {
+        return lacking
+                <= holders.stream()
+                        .filter(holder -> takesTurnsWith(holder, job) && timeLeft(holder) <= FIRST_TURN.toNanos())
+                        .mapToLong(holder -> holder.counted)
+                        .sum();
+    }
+
+    private boolean takesTurnsWith(Account holder, Account job) {
+        return lastReview - job.since >= FIRST_TURN.toNanos()
+                && holder.priority <= job.priority
+                && holder.share.counted > job.share.counted;
+    }
+
+    private long timeLeft(Account holder) {
+        return holder.since + holder.turn - lastReview;
+    }
+
+    /** The job notices when it next says what it holds, as it does before every round trip. */
+    private void suspend(Account holder) {
+        if (!holder.suspended && timeLeft(holder) <= 0) {
+            holder.turn = GROWTH_OF_A_TURN * (lastReview - holder.since);
+        }
+        holder.suspended = true;
     }
 }

@@ -67,7 +67,7 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
-        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits, threads);
+        Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, waitReasons, threads);
         try {
             next.enqueue(ledger.unfinished());
         } finally {
@@ -160,7 +160,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         if (job == null) {
             return Optional.empty();
         }
-        return Optional.of(job.hasEnded() ? finalStatus(job) : new JobStatus(job, progress, waitingFor(job, leading)));
+        return Optional.of(job.hasEnded() ? finalStatus(job) : new JobStatus(job, progress, leading.reasonToWait(job)));
     }
 
     /** A job that has already ended stays as it is. */
@@ -192,12 +192,14 @@ public final class Jobs implements Leadership, AutoCloseable {
         return documents;
     }
 
-    public int running() {
-        return Optional.ofNullable(dispatcher).map(Dispatcher::running).orElse(0);
+    public JobControl control() {
+        Dispatcher leading = leading();
+        leading.leaderTerm().confirm();
+        return new JobControl(ledger, leading);
     }
 
-    public int queued() {
-        return Optional.ofNullable(dispatcher).map(Dispatcher::waiting).orElse(0);
+    public JobLoad load() {
+        return Optional.ofNullable(dispatcher).map(Dispatcher::load).orElse(JobLoad.NONE);
     }
 
     @Override
@@ -234,9 +236,5 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     private JobStatus finalStatus(Job job) throws IOException {
         return new JobStatus(job, documents.report(job.id()), Optional.empty());
-    }
-
-    private Optional<String> waitingFor(Job job, Dispatcher leading) {
-        return leading.reasonToWait(job).or(() -> waitReasons.apply(new AttemptId(job.id(), job.attempt())));
     }
 }

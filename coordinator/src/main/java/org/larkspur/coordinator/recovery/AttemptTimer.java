@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 /** Divides one attempt's time among the phases that it goes through. Any thread may read it. */
 final class AttemptTimer {
     enum Phase {
+        SUSPENDED,
         PLANNING,
         LINKS,
         SCANNING,
@@ -39,7 +40,7 @@ final class AttemptTimer {
     synchronized TimeSpent read(double queued) {
         count();
         return new TimeSpent(
-                queued,
+                queued + of(Phase.SUSPENDED),
                 of(Phase.PLANNING),
                 of(Phase.LINKS),
                 of(Phase.SCANNING),

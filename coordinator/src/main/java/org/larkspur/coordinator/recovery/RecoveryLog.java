@@ -55,7 +55,7 @@ public final class RecoveryLog implements AutoCloseable {
     }
 
     private final LostLeaders lostLeaders;
-    private final StoredReplies earlier;
+    private StoredReplies earlier;
     private final Optional<RecoveryPiece.State> inherited;
     private final RecoveryPiece.State.Builder state;
     private final RecordedConditions.Answers told;
@@ -106,18 +106,47 @@ public final class RecoveryLog implements AutoCloseable {
     public Federation open(
             Consortium consortium, AttemptId attempt, Submission submission, Supplier<Set<DatasetName>> datasets)
             throws InterruptedException {
+        if (!isOpen()) {
+            pin(consortium, attempt, submission, datasets);
+        }
+        timer.begin(AttemptTimer.Phase.PLANNING);
+        computesUnlessReplaying();
+        return new WatchedFederation(federation, this, timer, consortium);
+    }
+
+    private void pin(
+            Consortium consortium, AttemptId attempt, Submission submission, Supplier<Set<DatasetName>> datasets)
+            throws InterruptedException {
         boolean hasPinned = inherited.filter(last -> !last.getUnpinned()).isPresent();
         Set<DatasetName> read = hasPinned ? datasetsOf(inherited.orElseThrow()) : datasets.get();
         timer.begin(AttemptTimer.Phase.LINKS);
         Federation opened = inherited.isPresent()
                 ? consortium.resume(attempt, submission, resumption(inherited.get(), read))
                 : consortium.open(attempt, submission, read);
-        timer.begin(AttemptTimer.Phase.PLANNING);
         if (notePinned(opened, read)) {
             store.awaitNextPiece();
         }
-        computesUnlessReplaying();
-        return new WatchedFederation(opened, this, timer, consortium);
+    }
+
+    public boolean isOpen() {
+        return federation != null;
+    }
+
+    /** For an attempt whose run has been dropped, and which stays open. Returns once its replies are stored. */
+    public void suspend() throws InterruptedException {
+        timer.begin(AttemptTimer.Phase.SUSPENDED);
+        if (isOpen()) {
+            federation.dropLastAnswers();
+        }
+        synchronized (this) {
+            lostLeaders.suspended();
+        }
+        store.awaitNextPiece();
+    }
+
+    /** Answers the next run from these pieces. */
+    public void replayFrom(int count, Pieces pieces) {
+        earlier = new StoredReplies(count, pieces);
     }
 
     /** @return whether the ledger says that nothing is pinned, which would let the next leader pin other versions */
@@ -217,9 +246,9 @@ public final class RecoveryLog implements AutoCloseable {
         return lostLeaders.count();
     }
 
-    /** How many leaders in a row have not come to the end of the stored replies, this one included. */
-    public synchronized int unfinishedReplays() {
-        return lostLeaders.unfinishedReplays();
+    /** How many leaders have been lost since a reply was last stored, whatever the attempt was doing. */
+    public synchronized int fruitlessLeaders() {
+        return lostLeaders.fruitlessLeaders();
     }
 
     public synchronized long storedBytes() {

@@ -118,6 +118,84 @@ paths:
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/operator/jobs:
+    get:
+      summary: List everyone's unfinished jobs, oldest first
+      description: Like all under `/v1/operator`, this is 403 unless you are among the `operators`.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+        - {name: analyst, in: query, description: "Lists this analyst's jobs instead, newest first.", schema: {type: string}}
+      responses:
+        "200":
+          description: The jobs, and the priorities of analysts that are not 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs, priorities]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/AnyonesJob"}}
+                  priorities: {type: object, additionalProperties: {type: integer}}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/operator/jobs/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    delete:
+      summary: Cancel anyone's job
+      responses:
+        "200": {$ref: "#/components/responses/AnyonesJob"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/operator/jobs/{id}/priority:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    put:
+      summary: Set the priority of an unfinished job
+      requestBody: {$ref: "#/components/requestBodies/Priority"}
+      responses:
+        "200": {$ref: "#/components/responses/AnyonesJob"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/operator/analysts/{name}/priority:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    put:
+      summary: Set the priority of an analyst's present and future jobs
+      requestBody: {$ref: "#/components/requestBodies/Priority"}
+      responses:
+        "200":
+          description: The priority is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Priority"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /sign-in:
+    get:
+      summary: The OpenID providers whose ID tokens are accepted as bearer tokens
+      security: []
+      responses:
+        "200":
+          description: There may be none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [providers]
+                properties:
+                  providers:
+                    type: array
+                    items:
+                      type: object
+                      required: [issuer, client_id]
+                      additionalProperties: false
+                      properties: {issuer: {type: string}, client_id: {type: string}}
+
   /v1/datasets:
     get:
       summary: The catalog
@@ -257,6 +335,11 @@ components:
       schema: {type: string}
 
   requestBodies:
+    Priority:
+      required: true
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Priority"}
     Submission:
       required: true
       description: At most 512 KiB.
@@ -317,6 +400,11 @@ components:
             additionalProperties: false
             properties:
               error: {$ref: "#/components/schemas/Error"}
+    AnyonesJob:
+      description: The job, as an operator sees it.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/AnyonesJob"}
     Job:
       description: The job.
       content:
@@ -386,6 +474,23 @@ components:
                 required: [dataset, column]
                 additionalProperties: false
                 properties: {dataset: {type: string}, column: {type: string}, level: {type: string}}
+
+    Priority:
+      type: object
+      required: [priority]
+      additionalProperties: false
+      properties:
+        priority: {type: integer, minimum: -9, maximum: 9}
+
+    AnyonesJob:
+      $ref: "#/components/schemas/JobSummary"
+      required: [analyst, priority, memory_bytes]
+      unevaluatedProperties: false
+      properties:
+        analyst: {type: string}
+        priority: {type: integer}
+        waiting_for: {type: string}
+        memory_bytes: {type: integer, description: What it holds at the coordinator.}
 
     JobSummary:
       type: object

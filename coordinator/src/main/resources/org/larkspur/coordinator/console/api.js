@@ -21,9 +21,9 @@ export const otherCoordinators = known.coordinators.filter((origin) => origin !=
 export let leader = known.leader ?? location.origin;
 
 /** Asks the last known leader, then the rest. Every call that the console makes may be repeated. */
-export async function call(path, method = "GET") {
+export async function call(path, method = "GET", content = undefined) {
   for (const origin of new Set([leader, location.origin, ...otherCoordinators])) {
-    const reply = await ask(origin, path, method);
+    const reply = await ask(origin, path, method, content);
     if (!reply) continue;
     leader = origin;
     const body = await reply.json();
@@ -34,9 +34,10 @@ export async function call(path, method = "GET") {
 }
 
 /** Null unless it leads. A redirect is not followed, since the browser would drop the token on the way. */
-async function ask(origin, path, method) {
+async function ask(origin, path, method, content) {
   const reply = await fetch(`${origin}/v1${path}`, {
     method,
+    body: content && JSON.stringify(content),
     headers: { Authorization: `Bearer ${session.token()}` },
     cache: "no-store",
     redirect: "manual",

@@ -1,14 +1,16 @@
 // Picks the view for the address, and keeps it fresh.
 // A view takes its region of the page and returns a function that refreshes it, which returns whether to go on.
 
-import { leader, otherCoordinators, Refusal, session } from "./api.js";
+import { call, leader, otherCoordinators, Refusal, session } from "./api.js";
 import { dataView } from "./data.js";
 import { html } from "./dom.js";
 import { jobView } from "./job.js";
 import { jobsView } from "./jobs.js";
+import { operatorView } from "./operator.js";
 import { sitesView } from "./sites.js";
 
 const REFRESH_MILLIS = 1000;
+const SECTIONS = new Map(Object.entries({ sites: sitesView, data: dataView, operator: operatorView }));
 
 const main = document.querySelector("main");
 const nav = document.querySelector("nav");
@@ -21,13 +23,19 @@ async function show() {
 
   const [, section = "jobs", id] = location.hash.split("/");
   nav.querySelectorAll("a").forEach((link) => (link.ariaCurrent = link.hash === `#/${section}` ? "page" : null));
-  const view = section === "sites" ? sitesView : section === "data" ? dataView : id ? jobView : jobsView;
+  const view = SECTIONS.get(section) ?? (id ? jobView : jobsView);
+  offerAllJobs();
   const region = html("div");
   main.replaceChildren(region);
   const refresh = view(region, id);
   while (region.isConnected && (document.hidden || (await attempt(refresh, region)))) {
     await new Promise((resume) => setTimeout(resume, REFRESH_MILLIS));
   }
+}
+
+async function offerAllJobs() {
+  const refused = await call("/operator/jobs?limit=0").then(() => false, () => true);
+  nav.querySelector('[href="#/operator"]').hidden = refused;
 }
 
 async function attempt(refresh, region) {
@@ -44,7 +52,7 @@ async function attempt(refresh, region) {
 function recover(failure, region) {
   switch (failure.code) {
     case "UNAUTHORIZED":
-      signOut("That token is unknown, or has been revoked.");
+      signOut("That token is unknown, expired or revoked.");
       return false;
     case "NOT_FOUND":
       region.replaceChildren(html("p.empty", "You have no such job."));

@@ -203,6 +203,9 @@ class OpenApiTest {
                 .replace("{name}", "drawn")
                 .replace("{site}", "lender-01")
                 .replace("{file}", "main.js");
+        if (parts[0].equals("PUT")) {
+            return analyst.put(path, "{'priority': 1}");
+        }
         return analyst.send(
                 parts[0],
                 path,

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -142,10 +143,11 @@ class SlowCallersTest {
                 Stream.of("ada", "bob", "cy", "di", "eve", "fay")
                         .map(name -> Sha256.hex(name) + " " + name)
                         .toList());
-        ApiConfig config = new ApiConfig(address, tls, Instant.MAX, tokens, Map.of());
+        ApiConfig config = new ApiConfig(address, tls, Instant.MAX, tokens, List.of(), Set.of(), Map.of());
         ApiLimits limits = new ApiLimits(CONNECTIONS, (long) LONG_REPLIES_THAT_FIT * LONG_REPLY.length, patience);
         Connections connections = new Connections(limits);
-        Authenticator guard = new Authenticator(new TokenRegistry(tokens), connections, new RequestMemory(limits));
+        Authenticator guard =
+                new Authenticator(config, new IdTokens(List.of()), connections, new RequestMemory(limits));
         server = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.concurrency.useVirtualThreads = true;

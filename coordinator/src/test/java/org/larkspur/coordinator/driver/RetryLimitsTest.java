@@ -41,7 +41,6 @@ import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.MaterializationPolicy;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.WorkEncoder;
-import org.larkspur.testing.KnownIssue;
 
 /** The limits on trying again count only what the job itself may have caused. */
 class RetryLimitsTest {
@@ -121,11 +120,14 @@ class RetryLimitsTest {
     }
 
     @Test
-    @KnownIssue("H1: a job that kills leaders without meeting an OutOfMemoryError gets over 20 tries")
-    void aJobThatKillsItsLeadersIsFailedAfterAFew() {
-        assertThat(afterKillingFiveLeaders().idleResumptions())
-                .as("leaders held against the job, which fails beyond the limit")
-                .isGreaterThan(JobLimits.STANDARD.attempts());
+    void aJobThatKillsItsLeadersWhileItWaitsForTheSitesIsNotTriedWithoutEnd() {
+        List<byte[]> pieces = new ArrayList<>();
+        loseTheLeader(new RecoveryLog(), 20, pieces);
+        for (int leader = 0; leader < 5; leader++) {
+            loseTheLeader(resumed(pieces), 0, pieces);
+        }
+
+        assertThat(resumed(pieces).fruitlessLeaders()).isEqualTo(6);
     }
 
     /** The log that the sixth finds. */
@@ -163,9 +165,9 @@ class RetryLimitsTest {
 
         RecoveryLog last = resumed(pieces);
         assertThat(last.idleResumptions()).isEqualTo(2);
-        assertThat(last.unfinishedReplays()).isEqualTo(30);
-        loseTheLeader(last, 0, pieces);
-        assertThat(resumed(pieces).unfinishedReplays()).isOne();
+        assertThat(last.fruitlessLeaders()).isEqualTo(30);
+        loseTheLeader(last, 5, pieces);
+        assertThat(resumed(pieces).fruitlessLeaders()).isOne();
     }
 
     @Test

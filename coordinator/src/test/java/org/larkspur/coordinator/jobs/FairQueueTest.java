@@ -6,6 +6,7 @@ import static org.larkspur.coordinator.federation.Availability.DELAYED;
 import static org.larkspur.coordinator.federation.Availability.UNREACHABLE;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,22 +16,23 @@ import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.federation.Availability;
-import org.larkspur.testing.KnownIssue;
 
 /** Three jobs may run, and two of one analyst. A job's name is its analyst's and a digit. */
 class FairQueueTest {
-    private final FairQueue queue = new FairQueue(new JobLimits(3, 2, 100, 100, 9, Duration.ofDays(1)));
+    private final Map<String, Integer> priorities = new HashMap<>();
+    private final FairQueue queue = new FairQueue(
+            new JobLimits(3, 2, 100, 100, 9, Duration.ofDays(1)), (_, job) -> priorities.getOrDefault(job.name(), 0));
     private final Map<JobId, Availability> sites = new HashMap<>();
 
     @Test
-    void anAnalystsDelayedJobsLendTheirPlacesOnlyToJobsThatCanGetOn() {
+    void anAnalystsDelayedJobsGiveTheirPlacesOnlyToJobsThatCanGetOn() {
         assertThat(submit(DELAYED, "ada1", "ada2", "ada3")).containsExactly("ada1", "ada2");
         assertThat(submit(AVAILABLE, "ada4", "ada5", "ada6")).containsExactly("ada4", "ada5");
         assertThat(end("ada4")).containsExactly("ada6");
     }
 
     @Test
-    void theCoordinatorsPlacesAreLentToAllAnalystsInTurn() {
+    void theCoordinatorsPlacesGoToAllAnalystsInTurn() {
         submit(DELAYED, "ada1", "bob1", "cy1", "cy2");
 
         assertThat(submit(AVAILABLE, "dee1", "dee2", "dee3", "eve1", "eve2"))
@@ -43,12 +45,12 @@ class FairQueueTest {
         submit(AVAILABLE, "ada3", "ada4");
         sites.replaceAll((_, _) -> DELAYED);
 
-        assertThat(submit(AVAILABLE, "ada5", "bob2")).containsExactly("bob2");
-        assertThat(submit(AVAILABLE, "cy1")).isEmpty();
+        assertThat(submit(AVAILABLE, "ada5", "bob2", "cy1")).hasSize(3);
+        assertThat(submit(AVAILABLE, "dee1")).isEmpty();
+        assertThat(queue.running()).isEqualTo(3);
     }
 
     @Test
-    @KnownIssue("H26: jobs that wait for two missing sites can take every thread that is allowed")
     void aJobThatNeedsNeitherOfTwoMissingSitesStarts() {
         submit(DELAYED, "ada1", "ada2");
         submit(AVAILABLE, "ada3", "ada4");
@@ -58,12 +60,13 @@ class FairQueueTest {
     }
 
     @Test
-    void whenTheSiteIsBackNothingStartsUntilTheJobsAreWithinTheLimitAgain() {
+    void whenTheSiteIsBackASuspendedJobHasKeptItsTurn() {
         submit(DELAYED, "ada1", "ada2", "ada3");
         submit(AVAILABLE, "ada4");
         sites.clear();
 
-        assertThat(end("ada1")).isEmpty();
+        assertThat(startWhatFits()).isEmpty();
+        assertThat(end("ada1")).containsExactly("ada2");
         assertThat(end("ada2")).containsExactly("ada3");
     }
 
@@ -73,15 +76,28 @@ class FairQueueTest {
         submit(AVAILABLE, "ada4", "ada5");
         sites.replaceAll((_, was) -> was == DELAYED ? UNREACHABLE : was);
 
-        assertThat(end("ada1")).containsExactly("ada3");
+        assertThat(end("ada1")).containsExactly("ada2", "ada3");
+    }
+
+    @Test
+    void aHigherPriorityGoesFirstWhoeverHasMoreRunning() {
+        submit(AVAILABLE, "ada1", "bob1", "bob2");
+        priorities.putAll(Map.of("ada3", 1, "cy1", -1));
+        submit(AVAILABLE, "cy1", "dee1", "ada2", "ada3");
+
+        assertThat(end("bob1")).containsExactly("ada3");
+        assertThat(end("bob2")).containsExactly("dee1");
     }
 
     private List<String> submit(Availability availability, String... jobs) {
         for (String job : jobs) {
             queue.add(analystOf(job), new JobId(job));
-            sites.put(new JobId(job), availability);
         }
-        return startWhatFits();
+        // A job that finds a free place starts before anyone has asked about its sites.
+        List<String> started = new ArrayList<>(startWhatFits());
+        Stream.of(jobs).forEach(job -> sites.put(new JobId(job), availability));
+        started.addAll(startWhatFits());
+        return started;
     }
 
     private List<String> end(String job) {
@@ -91,6 +107,7 @@ class FairQueueTest {
 
     private List<String> startWhatFits() {
         queue.note(Map.copyOf(sites));
+        queue.inTheWay().forEach(job -> queue.putBack(analystOf(job.name()), job));
         return Stream.generate(queue::next)
                 .takeWhile(Optional::isPresent)
                 .map(job -> job.orElseThrow().name())

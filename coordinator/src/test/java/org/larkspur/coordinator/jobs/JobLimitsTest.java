@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
@@ -87,7 +88,26 @@ class JobLimitsTest {
             cluster.engine.remote = Availability.AVAILABLE;
             cluster.engine.release.countDown();
             assertThat(ada.awaitEnd(running).get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(ada.job(running).get("attempt").asInt()).isOne();
             assertThat(ada.awaitEnd(queued).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    @Test
+    void aSuspendedJobKeepsItsVersionsUntilItIsCancelled() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 9, 9, 9, DAY))) {
+            Analyst ada = cluster.leader().ada();
+            String id = ada.submit("{'script': 'hold', 'args': {'remote': 1}}");
+            AttemptId attempt = new AttemptId(new JobId(id), 1);
+            await().until(() -> cluster.engine.started.contains(attempt));
+            cluster.engine.remote = Availability.DELAYED;
+            ada.complete(1, 1);
+
+            assertThat(ada.job(id).get("waiting_for").asText()).contains("a site");
+            assertThat(cluster.engine.interrupted).containsExactly(attempt);
+            assertThat(cluster.engine.closed).doesNotContain(attempt);
+            assertThat(ada.delete("/v1/jobs/" + id).errorCode()).isEqualTo("CANCELLED");
+            assertThat(cluster.engine.closed).contains(attempt);
         }
     }
 
@@ -184,8 +204,8 @@ class JobLimitsTest {
     }
 
     @Test
-    void noJobMayOverdrawBeyondWhatTheHeapHolds() throws InterruptedException {
-        try (JobMemory.Account account = new JobMemory(80, 800).open(new AnalystId("ada"))) {
+    void noJobMayHoldMoreThanTheHeapHasForOne() {
+        try (JobMemory.Account account = new JobMemory(80, 800, System::nanoTime).open(new AnalystId("ada"), () -> 0)) {
             account.hold("matrices", 100);
 
             assertThatThrownBy(() -> account.hold("answers", 1)).hasMessageContaining("has for one job");

@@ -113,7 +113,9 @@ class BackupTest {
             Node node = cluster.leader();
             String hit = node.ada().complete(1, 1000);
             String sound = node.ada().complete(2, 1);
-            Folders.flipByte(LedgerFiles.of(node).results().getFirst(), 9);
+            for (Path copy : LedgerFiles.of(node).copiesOfAResult()) {
+                Folders.flipByte(copy, 9);
+            }
             Path backup = folder.resolve("backup");
             assertThat(Backup.take(node.config, backup, true).damaged()).containsExactly(new JobId(hit));
             assertThatIOException()

@@ -248,7 +248,7 @@ class FailoverTest {
         for (Credentials impostor : List.of(
                 authority.issueToSite(fellow),
                 authority.issueToCoordinator("coordinator-9", List.of("127.0.0.1")),
-                new Credentials(genuine.authority(), foreign.certificate(), foreign.key()))) {
+                new Credentials(genuine.trust(), foreign.certificate(), foreign.key()))) {
             assertThatThrownBy(() -> call(impostor)).isInstanceOf(IOException.class);
         }
     }

@@ -64,7 +64,7 @@ class LoneCoordinatorTest {
             Node node = cluster.leader();
             String id = node.ada().submit("{'script': 'persist', 'request_id': 'r'}");
             await().until(() -> node.ledger.pieces(new JobId(id), Document.RECOVERY) > 0);
-            node.ledger.replica().machine().takeSnapshot();
+            node.ledger.replica().cutter().cut();
 
             node.stop();
             LedgerFiles.of(node).spoilBoth("DELETE FROM pieces WHERE document = 'RECOVERY'");

@@ -6,7 +6,7 @@ public interface MemoryAccount {
     ScopedValue<MemoryAccount> OF_JOB = ScopedValue.newInstance();
 
     /**
-     * Says how much one part of the job holds, or is about to, and waits if there is no room for that.
+     * Says how much one part of the job holds, or is about to, and ends the run if there is no room for that.
      *
      * @param part replaces what the same part said before
      */
@@ -16,7 +16,4 @@ public interface MemoryAccount {
     static MemoryAccount current() {
         return OF_JOB.orElse((_, _) -> {});
     }
-
-    /** From now on the job's thread runs this before it waits for memory, to give up what other jobs need to go on. */
-    default void beforeWaiting(Runnable giveUp) {}
 }

@@ -48,7 +48,7 @@ public final class PlanningBudget {
         }
     }
 
-    /** Says how much one part of the planner holds now, and waits if there is no room. A planning's end gives it back. */
+    /** Says how much one part of the planner holds now. A planning's end gives it back. */
     public static void hold(Object part, long bytes) {
         if (CURRENT.isBound()) {
             CURRENT.get().parts.add(part);

@@ -2,6 +2,7 @@ package org.larkspur.protocol.identity;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -10,30 +11,38 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CRLHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.larkspur.protocol.disk.Durable;
 
 /** The consortium's certificate authority. A running node needs only its {@link Credentials}, never this. */
 public final class Authority {
@@ -108,9 +117,40 @@ public final class Authority {
         Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
     }
 
+    /** Adds a certificate to the revocation list in this authority's folder, and returns whose it is. */
+    public Identity revoke(Path certificateFile, Path folder) throws IOException {
+        X509Certificate revoked = Pem.readCertificate(certificateFile);
+        Optional<X509CRL> earlier =
+                Trust.load(folder.resolve(Credentials.AUTHORITY_FILE)).revoked();
+        if (revoked.equals(certificate)) {
+            throw new IOException(certificateFile + " is the authority's own certificate, and not a node's");
+        }
+        try {
+            revoked.verify(certificate.getPublicKey());
+            Date since = Date.from(Instant.now().minus(CLOCK_SKEW));
+            // The authority is kept offline, and a list that ran out would stop every node.
+            X509v2CRLBuilder list =
+                    new JcaX509v2CRLBuilder(certificate, since).setNextUpdate(certificate.getNotAfter());
+            if (earlier.isPresent()) {
+                list.addCRL(new JcaX509CRLHolder(earlier.get()));
+            }
+            if (earlier.filter(known -> known.isRevoked(revoked)).isEmpty()) {
+                list.addCRLEntry(revoked.getSerialNumber(), since, CRLReason.unspecified);
+            }
+            byte[] signed = list.build(signer(key)).getEncoded();
+            Durable.write(
+                    folder.resolve(Trust.REVOKED_FILE),
+                    Pem.armour("X509 CRL", signed).getBytes(StandardCharsets.US_ASCII));
+            return Identity.of(revoked);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException(certificateFile + " is not a certificate of this authority", e);
+        }
+    }
+
     private Credentials issue(Identity node, List<String> hosts) {
         KeyPair keys = newKeys();
-        return new Credentials(certificate, certify(node, hosts, keys.getPublic()), keys.getPrivate());
+        return new Credentials(
+                new Trust(certificate, Optional.empty()), certify(node, hosts, keys.getPublic()), keys.getPrivate());
     }
 
     private X509Certificate certify(Identity node, List<String> hosts, PublicKey nodeKey) {
@@ -163,7 +203,10 @@ public final class Authority {
 
     private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
             throws GeneralSecurityException, OperatorCreationException {
-        return new JcaX509CertificateConverter()
-                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+        return new JcaX509CertificateConverter().getCertificate(draft.build(signer(key)));
+    }
+
+    private static ContentSigner signer(PrivateKey key) throws OperatorCreationException {
+        return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
     }
 }

@@ -12,11 +12,9 @@ import java.util.Collections;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 
 /** What a node needs to prove who it is, and to check who others are. On disk it is a folder of three PEM files. */
-public record Credentials(X509Certificate authority, X509Certificate certificate, PrivateKey key) {
+public record Credentials(Trust trust, X509Certificate certificate, PrivateKey key) {
     public static final String AUTHORITY_FILE = "ca.pem";
     public static final String CERTIFICATE_FILE = "cert.pem";
     public static final String KEY_FILE = "key.pem";
@@ -30,14 +28,18 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
 
     public static Credentials load(Path authorityFile, Path certificateFile, Path keyFile) throws IOException {
         X509Certificate certificate = Pem.readCertificate(certificateFile);
-        return new Credentials(Pem.readCertificate(authorityFile), certificate, Pem.readKey(keyFile, certificate));
+        return new Credentials(Trust.load(authorityFile), certificate, Pem.readKey(keyFile, certificate));
     }
 
     public void save(Path folder) throws IOException {
         Files.createDirectories(folder);
-        Pem.write(folder.resolve(AUTHORITY_FILE), authority);
+        Pem.write(folder.resolve(AUTHORITY_FILE), authority());
         Pem.write(folder.resolve(CERTIFICATE_FILE), certificate);
         Pem.write(folder.resolve(KEY_FILE), key);
+    }
+
+    public X509Certificate authority() {
+        return trust.authority();
     }
 
     public Identity identity() {
@@ -47,7 +49,7 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
     /** When this node's certificate expires, or the authority's if that is sooner. */
     public Instant validUntil() {
         return Collections.min(List.of(
-                certificate.getNotAfter().toInstant(), authority.getNotAfter().toInstant()));
+                certificate.getNotAfter().toInstant(), authority().getNotAfter().toInstant()));
     }
 
     /** Presents this node's certificate, and trusts the consortium's authority alone. */
@@ -60,7 +62,7 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
             keys.init(own, NO_PASSWORD);
 
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keys.getKeyManagers(), onlyTrusting(authority), null);
+            context.init(keys.getKeyManagers(), trust.managers().getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("the credentials of " + this + " do not make a TLS context", e);
@@ -71,20 +73,11 @@ public record Credentials(X509Certificate authority, X509Certificate certificate
     public static SSLContext trusting(Path authorityFile) throws IOException {
         try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, onlyTrusting(Pem.readCertificate(authorityFile)), null);
+            context.init(null, Trust.load(authorityFile).managers().getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(authorityFile + " does not make a TLS context", e);
         }
-    }
-
-    private static TrustManager[] onlyTrusting(X509Certificate authority) throws GeneralSecurityException, IOException {
-        KeyStore trusted = KeyStore.getInstance("JKS");
-        trusted.load(null, null);
-        trusted.setCertificateEntry("authority", authority);
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(trusted);
-        return trust.getTrustManagers();
     }
 
     /** Never the key. */

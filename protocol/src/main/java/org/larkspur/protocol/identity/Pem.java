@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -24,6 +25,16 @@ final class Pem {
             return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
         } catch (GeneralSecurityException e) {
             throw new IOException(file + " is not a PEM certificate", e);
+        }
+    }
+
+    static X509CRL readRevoked(Path file, X509Certificate authority) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            X509CRL list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(in);
+            list.verify(authority.getPublicKey());
+            return list;
+        } catch (GeneralSecurityException e) {
+            throw new IOException(file + " is not a revocation list of this authority", e);
         }
     }
 

@@ -41,7 +41,7 @@ final class MutualTls {
     private static SslContext build(SslContextBuilder builder, Credentials own) {
         try {
             return GrpcSslContexts.configure(builder)
-                    .trustManager(own.authority())
+                    .trustManager(own.trust().managers())
                     .protocols("TLSv1.3")
                     .build();
         } catch (SSLException e) {

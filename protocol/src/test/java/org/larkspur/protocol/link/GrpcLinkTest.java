@@ -22,10 +22,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.identity.Role;
+import org.larkspur.protocol.identity.Trust;
 
 @Timeout(60)
 class GrpcLinkTest {
@@ -146,7 +150,24 @@ class GrpcLinkTest {
     void aStrangersCertificateIsTurnedAway() throws Exception {
         Credentials forged = Authority.create().issueToSite("lender-01");
         assertNothingPasses(
-                COORDINATOR, new Credentials(LENDER.authority(), forged.certificate(), forged.key()), "coordinator-1");
+                COORDINATOR, new Credentials(LENDER.trust(), forged.certificate(), forged.key()), "coordinator-1");
+        assertThat(calls).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eitherEndTurnsARevokedCertificateAway(Role revoked, @TempDir Path folder) throws Exception {
+        AUTHORITY.save(folder);
+        for (Credentials node : List.of(revoked == Role.SITE ? LENDER : COORDINATOR, AUTHORITY.issueToSite("later"))) {
+            node.save(folder);
+            AUTHORITY.revoke(folder.resolve(Credentials.CERTIFICATE_FILE), folder);
+        }
+        Trust trust = Credentials.load(folder).trust();
+
+        assertNothingPasses(
+                new Credentials(trust, COORDINATOR.certificate(), COORDINATOR.key()),
+                new Credentials(trust, LENDER.certificate(), LENDER.key()),
+                "coordinator-1");
         assertThat(calls).isEmpty();
     }
 

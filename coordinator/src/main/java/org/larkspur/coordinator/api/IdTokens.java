@@ -1,0 +1,152 @@
+package org.larkspur.coordinator.api;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.id.Issuer;
+import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.text.ParseException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.id.AnalystId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Who an ID token belongs to. A provider is first called when one of its tokens comes, so none can keep a coordinator from starting. */
+final class IdTokens {
+    private static final Logger LOG = LoggerFactory.getLogger(IdTokens.class);
+    private static final int TIMEOUT_MILLIS = 5000;
+    private static final int MOST_BYTES_OF_KEYS = 1 << 20;
+    private static final Duration BETWEEN_CALLS = Duration.ofSeconds(5);
+    private static final Duration KEYS_OUTLAST_AN_OUTAGE = Duration.ofHours(1);
+
+    private final List<Verifier> verifiers;
+
+    IdTokens(List<OpenIdProvider> providers) {
+        verifiers = providers.stream().map(Verifier::new).toList();
+    }
+
+    /** Tells a client where it can sign in. */
+    void describe(Context http) {
+        ApiJson.reply(
+                http,
+                Map.of(
+                        "providers",
+                        verifiers.stream()
+                                .map(each ->
+                                        Map.of("issuer", each.provider.issuer(), "client_id", each.provider.clientId()))
+                                .toList()));
+    }
+
+    /**
+     * Empty unless it is a valid token of one of the providers.
+     *
+     * @throws Rejection if its bearer is not admitted, or the provider's keys cannot be had
+     */
+    Optional<AnalystId> ownerOf(String token) {
+        try {
+            SignedJWT signed = SignedJWT.parse(token);
+            JWTClaimsSet unverified = signed.getJWTClaimsSet();
+            return verifiers.stream()
+                    .filter(each -> each.provider.issuer().toString().equals(unverified.getIssuer())
+                            && unverified.getAudience().contains(each.provider.clientId()))
+                    .findFirst()
+                    .flatMap(verifier -> verifier.ownerOf(signed));
+        } catch (ParseException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static final class Verifier {
+        private final OpenIdProvider provider;
+        private IDTokenValidator validator;
+        private long nextCall = System.nanoTime();
+
+        Verifier(OpenIdProvider provider) {
+            this.provider = provider;
+        }
+
+        Optional<AnalystId> ownerOf(SignedJWT token) {
+            try {
+                return Optional.of(admitted(validator().validate(token, null)));
+            } catch (KeySourceException e) {
+                LOG.warn("the keys of {} cannot be had: {}", provider.issuer(), e.getMessage());
+                throw unreachable();
+            } catch (BadJOSEException | JOSEException e) {
+                LOG.debug("a token of {} is not valid", provider.issuer(), e);
+                return Optional.empty();
+            }
+        }
+
+        private AnalystId admitted(IDTokenClaimsSet claims) {
+            String claim = provider.nameClaim();
+            String name = claims.getStringClaim(claim);
+            // Some providers let their users type in any address.
+            if (name == null
+                    || String.valueOf(claims.getClaim(claim + "_verified")).equals("false")) {
+                throw Rejection.forbidden("your ID token has no verified '" + claim + "'");
+            }
+            if (!provider.mayVouchFor(name)) {
+                throw Rejection.forbidden(name + " is signed in, but is not among this consortium's analysts");
+            }
+            try {
+                return new AnalystId(name);
+            } catch (IllegalArgumentException e) {
+                throw Rejection.forbidden(e.getMessage());
+            }
+        }
+
+        private synchronized IDTokenValidator validator() {
+            if (validator == null && System.nanoTime() - nextCall >= 0) {
+                try {
+                    validator = discover();
+                } catch (GeneralException | IOException e) {
+                    LOG.warn("{} does not answer as an OpenID provider: {}", provider.issuer(), e.toString());
+                    nextCall = System.nanoTime() + BETWEEN_CALLS.toNanos();
+                }
+            }
+            if (validator == null) {
+                throw unreachable();
+            }
+            return validator;
+        }
+
+        private IDTokenValidator discover() throws GeneralException, IOException {
+            Issuer issuer = new Issuer(provider.issuer());
+            JWKSource<SecurityContext> keys = JWKSourceBuilder.create(
+                            OIDCProviderMetadata.resolve(issuer, TIMEOUT_MILLIS, TIMEOUT_MILLIS)
+                                    .getJWKSetURI()
+                                    .toURL(),
+                            new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_BYTES_OF_KEYS))
+                    .refreshAheadCache(false)
+                    .rateLimited(BETWEEN_CALLS.toMillis())
+                    .outageTolerant(KEYS_OUTLAST_AN_OUTAGE.toMillis())
+                    .build();
+            return new IDTokenValidator(
+                    issuer,
+                    new ClientID(provider.clientId()),
+                    new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys),
+                    null);
+        }
+
+        private Rejection unreachable() {
+            return Rejection.unavailable("this coordinator cannot get the keys of " + provider.issuer());
+        }
+    }
+}

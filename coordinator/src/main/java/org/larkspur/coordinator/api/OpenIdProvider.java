@@ -1,0 +1,32 @@
+package org.larkspur.coordinator.api;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * An OpenID Connect provider whose ID tokens the coordinators accept.
+ *
+ * @param clientId under which Larkspur is registered there
+ * @param nameClaim the claim that holds the analyst's name, such as {@code email}
+ * @param analysts the names for which it may vouch. One that begins with {@code *} stands for all that end alike
+ */
+public record OpenIdProvider(URI issuer, String clientId, String nameClaim, List<String> analysts) {
+    private static final Set<String> THIS_MACHINE = Set.of("localhost", "127.0.0.1", "[::1]");
+
+    public OpenIdProvider {
+        String host = issuer.getHost();
+        if (host == null || !("https".equals(issuer.getScheme()) || THIS_MACHINE.contains(host))) {
+            throw new IllegalArgumentException("the issuer " + issuer + " must be an https:// address");
+        }
+        if (clientId.isBlank() || nameClaim.isBlank()) {
+            throw new IllegalArgumentException("the issuer " + issuer + " needs a client_id and a name_claim");
+        }
+        analysts = List.copyOf(analysts);
+    }
+
+    boolean mayVouchFor(String name) {
+        return analysts.stream()
+                .anyMatch(listed -> listed.startsWith("*") ? name.endsWith(listed.substring(1)) : name.equals(listed));
+    }
+}

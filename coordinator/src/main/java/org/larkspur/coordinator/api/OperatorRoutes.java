@@ -1,0 +1,103 @@
+package org.larkspur.coordinator.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.jobs.JobControl;
+import org.larkspur.coordinator.jobs.Jobs;
+import org.larkspur.coordinator.jobs.Priorities;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listing and cancelling anyone's jobs, and setting priorities. Each change is logged with its operator's name. */
+final class OperatorRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(OperatorRoutes.class);
+    private static final int MOST_BYTES_OF_A_BODY = 1024;
+
+    /** Without the request id, which is the analyst's own text. */
+    private record View(
+            @JsonUnwrapped JobView.Summary summary, String analyst, int priority, String waitingFor, long memoryBytes) {
+        static View of(JobControl.Listed listed) {
+            return new View(
+                    JobView.Summary.of(listed.job().withoutRequestId()),
+                    listed.job().analyst().name(),
+                    listed.priority(),
+                    listed.waitingFor().orElse(null),
+                    listed.memoryBytes());
+        }
+    }
+
+    private record Page(List<View> jobs, Map<String, Integer> priorities) {}
+
+    private final Jobs jobs;
+
+    OperatorRoutes(Jobs jobs) {
+        this.jobs = jobs;
+    }
+
+    void list(Context http) {
+        int limit = JobRoutes.limit(http);
+        String name = http.queryParam("analyst");
+        JobControl control = jobs.control();
+        List<JobControl.Listed> found = name == null ? control.unfinished(limit) : control.jobsOf(analyst(name), limit);
+        ApiJson.reply(
+                http, new Page(found.stream().map(View::of).toList(), new TreeMap<>(control.prioritiesOfAnalysts())));
+    }
+
+    void cancel(AnalystId operator, Context http) {
+        JobId id = JobRoutes.id(http);
+        reply(http, jobs.control().cancel(id));
+        LOG.info("job {}: cancelled by the operator {}", id, operator);
+    }
+
+    void setJobPriority(AnalystId operator, Context http) throws IOException {
+        JobId id = JobRoutes.id(http);
+        int priority = priority(http);
+        reply(http, jobs.control().setPriority(id, priority));
+        LOG.info("job {}: given priority {} by the operator {}", id, priority, operator);
+    }
+
+    void setAnalystPriority(AnalystId operator, Context http) throws IOException {
+        AnalystId analyst = analyst(http.pathParam("name"));
+        int priority = priority(http);
+        jobs.control().setPriority(analyst, priority);
+        ApiJson.reply(http, Map.of("priority", priority));
+        LOG.info("{} is given priority {} by the operator {}", analyst, priority, operator);
+    }
+
+    private static void reply(Context http, Optional<JobControl.Listed> job) {
+        ApiJson.reply(http, View.of(job.orElseThrow(() -> Rejection.notFound("job"))));
+    }
+
+    private static AnalystId analyst(String name) {
+        try {
+            return new AnalystId(name);
+        } catch (IllegalArgumentException _) {
+            throw Rejection.notFound("analyst");
+        }
+    }
+
+    private static int priority(Context http) {
+        Rejection malformed =
+                Rejection.malformed("the body must be {\"priority\": N}, with a whole number from -%1$d to %1$d"
+                        .formatted(Priorities.HIGHEST));
+        JsonNode body;
+        try {
+            body = ApiJson.MAPPER.readTree(http.bodyInputStream().readNBytes(MOST_BYTES_OF_A_BODY));
+        } catch (IOException _) {
+            throw malformed;
+        }
+        JsonNode priority = body.path("priority");
+        if (body.size() != 1 || !priority.isInt() || Math.abs(priority.asLong()) > Priorities.HIGHEST) {
+            throw malformed;
+        }
+        return priority.asInt();
+    }
+}

@@ -1,0 +1,146 @@
+package org.larkspur.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import io.javalin.Javalin;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.id.AnalystId;
+
+/** Tokens that a real provider would not give out. {@code test_sign_in.py} signs in at one. */
+class TokensTest {
+    private static final AnalystId ADA = new AnalystId("ada@bank.example");
+
+    private ECKey key;
+    private Javalin provider;
+    private String issuer;
+    private IdTokens tokens;
+
+    @BeforeEach
+    void start() throws JOSEException {
+        key = new ECKeyGenerator(Curve.P_256).generate();
+        provider = Javalin.start(settings -> {
+            settings.jetty.host = "127.0.0.1";
+            settings.jetty.port = 0;
+            settings.routes.get("/keys", http -> http.result(new JWKSet(key).toString()));
+            settings.routes.get(
+                    "/.well-known/openid-configuration",
+                    http -> ApiJson.reply(
+                            http,
+                            Map.of(
+                                    "issuer",
+                                    issuer,
+                                    "jwks_uri",
+                                    issuer + "/keys",
+                                    "subject_types_supported",
+                                    List.of("public"))));
+        });
+        issuer = "http://127.0.0.1:" + provider.port();
+        tokens = new IdTokens(
+                List.of(new OpenIdProvider(URI.create(issuer), "larkspur", "email", List.of("*@bank.example"))));
+    }
+
+    @AfterEach
+    void stop() {
+        provider.stop();
+    }
+
+    @Test
+    void onlyACurrentTokenThatTheProviderSignedForLarkspurIsValid() throws JOSEException {
+        assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
+        assertThat(List.of(
+                        signed(claims().expirationTime(Date.from(Instant.now().minusSeconds(120))), key),
+                        signed(claims().expirationTime(null), key),
+                        signed(claims().audience("mail"), key),
+                        signed(claims().issuer(issuer + "/other"), key),
+                        signed(claims(), new ECKeyGenerator(Curve.P_256).generate()),
+                        new PlainJWT(claims().build()).serialize(),
+                        "a.b.c"))
+                .allSatisfy(token -> assertThat(tokens.ownerOf(token)).isEmpty());
+    }
+
+    @Test
+    void aProviderVouchesOnlyForItsOwnVerifiedNames() {
+        for (JWTClaimsSet.Builder claims : List.of(
+                claims().claim("email", "ada@rival.example"),
+                claims().claim("email", null),
+                claims().claim("email_verified", false))) {
+            assertRejected(claims, 403);
+        }
+    }
+
+    @Test
+    void aProviderThatIsDownDoesNotMakeItsTokensInvalid() {
+        provider.stop();
+
+        assertRejected(claims(), 503);
+    }
+
+    @Test
+    void anIssuedTokenLastsUntilItsTime(@TempDir Path folder) throws IOException {
+        Map<String, Object> expiries = Map.of(
+                "lasting",
+                "",
+                "current",
+                Instant.now().plusSeconds(3600),
+                "expired",
+                Instant.now().minusSeconds(1),
+                "garbled",
+                "soon");
+        TokenRegistry registry = new TokenRegistry(Files.write(
+                folder.resolve("tokens"),
+                expiries.keySet().stream()
+                        .map(token -> Sha256.hex(token) + " ada " + expiries.get(token))
+                        .toList()));
+
+        assertThat(expiries.keySet())
+                .filteredOn(token -> registry.ownerOf(token).isPresent())
+                .containsOnly("lasting", "current");
+    }
+
+    private void assertRejected(JWTClaimsSet.Builder claims, int status) {
+        assertThatThrownBy(() -> tokens.ownerOf(signed(claims, key)))
+                .isInstanceOfSatisfying(
+                        Rejection.class,
+                        rejection -> assertThat(rejection.status()).isEqualTo(status));
+    }
+
+    private JWTClaimsSet.Builder claims() {
+        return new JWTClaimsSet.Builder()
+                .issuer(issuer)
+                .audience("larkspur")
+                .subject("17")
+                .claim("email", ADA.name())
+                .issueTime(Date.from(Instant.now().minusSeconds(600)))
+                .expirationTime(Date.from(Instant.now().plusSeconds(600)));
+    }
+
+    private static String signed(JWTClaimsSet.Builder claims, ECKey by) throws JOSEException {
+        SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+        token.sign(new ECDSASigner(by));
+        return token.serialize();
+    }
+}

@@ -1,0 +1,100 @@
+"""Analysts who sign in at a real OpenID provider, in a real browser."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import larkspur
+import pytest
+from larkspur import errors
+from selenium.webdriver.common.keys import Keys
+
+from ...harness.cluster import eventually
+from ...harness.command import ROOT
+from ...harness.command import larkspur as command
+from ..core import test_deployment as deployment
+from .browser import Browser
+
+access = deployment.access
+
+BY_COMMAND = [ROOT / "bin" / "larkspur", "login"]
+BY_PYTHON = [sys.executable, "-c", "import larkspur; larkspur.login()"]
+
+
+@pytest.fixture
+def issuer():
+    (port,) = deployment.free_ports(1)
+    script = Path(__file__).parent / "provider" / "provider.js"
+    with subprocess.Popen(["node", script, str(port)], stdout=subprocess.PIPE, text=True) as provider:
+        assert "listening\n" in provider.stdout
+        yield f"http://127.0.0.1:{port}"
+        provider.kill()
+
+
+@pytest.fixture
+def saved(tmp_path, issuer, access, monkeypatch):
+    """Starts a consortium that trusts the provider, and gives the file in which a sign-in is kept."""
+    config = tmp_path / "coordinator.json"
+    provider = {"issuer": issuer, "client_id": "larkspur", "name_claim": "email", "analysts": ["*@bank.example"]}
+    settings = json.loads(config.read_text()) | {"sign_in": [provider], "operators": ["op@bank.example"]}
+    config.write_text(json.dumps(settings))
+    monkeypatch.setenv("LARKSPUR_API", access[1])
+    monkeypatch.setenv("LARKSPUR_CA", str(access[3]))
+    monkeypatch.setenv("LARKSPUR_SIGN_IN", str(tmp_path / "sign-in.json"))
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "python"), prepend=os.pathsep)
+    monkeypatch.setenv("no_proxy", "127.0.0.1", prepend=",")
+    with deployment.node("coordinator", config), deployment.node("site", tmp_path / "site.json"):
+        eventually(lambda: command("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
+        yield tmp_path / "sign-in.json"
+
+
+def sign_in(program, name, folder):
+    browser = Browser(folder)
+    with subprocess.Popen(program, stdout=subprocess.PIPE, text=True) as login:
+        try:
+            address, code = re.match(r"Open (\S+) and enter the code (\S+)", login.stdout.readline()).groups()
+            browser.driver.get(address)
+            browser.find("[name=user_code]").send_keys(code + Keys.ENTER)
+            browser.find("h1", "Confirm Device")
+            browser.find("button", "Continue").click()
+            browser.find("[name=login]").send_keys(name)
+            browser.find("[name=password]").send_keys("any" + Keys.ENTER)
+            browser.find("button", "Continue").click()
+            assert login.wait(120) == 0
+        finally:
+            login.kill()
+            browser.driver.quit()
+
+
+def spoil(saved, *tokens):
+    saved.write_text(json.dumps(json.loads(saved.read_text()) | dict.fromkeys(tokens, "no-longer-valid")))
+
+
+def test_the_command_and_python_share_a_sign_in_and_renew_it_until_it_ends(saved):
+    with pytest.raises(ValueError, match="login"):
+        larkspur.connect()
+
+    sign_in(BY_COMMAND, "ada@bank.example", saved.parent)
+    spoil(saved, "id_token")
+    job = larkspur.connect().run("print(1)").job_id
+    assert saved.stat().st_mode & 0o077 == 0
+    assert job in command("jobs").stdout
+    assert "ada@bank.example is not an operator" in command("operator", "jobs", check=False).stderr
+
+    (port,) = deployment.free_ports(1)
+    with pytest.raises(ValueError, match="login"):
+        larkspur.connect(api=f"https://localhost:{port}")
+    assert "larkspur login" in command("jobs", "--api", f"https://localhost:{port}", check=False).stderr
+
+    sign_in(BY_PYTHON, "op@bank.example", saved.parent)
+    spoil(saved, "id_token")
+    assert job in command("operator", "jobs", "--of", "ada@bank.example").stdout
+    assert job not in command("jobs").stdout
+
+    spoil(saved, "id_token", "refresh_token")
+    assert "larkspur login" in command("jobs", check=False).stderr
+    with pytest.raises(errors.Unauthorized):
+        larkspur.connect().run("print(1)")
