@@ -156,6 +156,23 @@ def test_a_follower_sends_the_browser_to_the_leader(page, named):
     assert page.driver.current_url == f"{leader}/#/sites"
 
 
+def test_an_operator_steers_anothers_job_in_the_console_and_by_command(page, named):
+    def listed():
+        return json.loads(command("operator", "jobs", "--json", "--of", "analyst-002", "--dir", named.folder).stdout)
+
+    with named.analyst(2) as other:
+        job = other.submit(DESCENT, {"iterations": 10_000}, force={"loops": "step"}).body["id"]
+        command("operator", "priority", -3, "--of", "analyst-002", "--dir", named.folder)
+        page.find("nav a", "All jobs").click()
+        page.find(f"select[data-path*='{job}'][data-priority='-3']").send_keys("7")
+        page.find(f"select[data-path*='{job}'][data-priority='7']")
+        assert listed()["priorities"] == {"analyst-002": -3}
+
+        page.find(f"button[data-path*='{job}']").click()
+        assert other.wait(job)["error"]["message"] == "an operator cancelled the job"
+        command("operator", "cancel", job, "--dir", named.folder)
+
+
 def test_a_reload_after_a_change_of_leader_keeps_the_sign_in(page, named):
     deposed = named.leader()
     named.kill(deposed)
@@ -197,20 +214,3 @@ def test_the_page_outlives_the_coordinator_that_served_it(page, client, named):
     page.find("#trouble", "out of date")
     origin = page.driver.execute_script("return location.origin")
     assert set(page.texts("#trouble a")) == set(named.description["api"]) - {origin}
-
-
-def test_an_operator_steers_anothers_job_in_the_console_and_by_command(page, named):
-    def listed():
-        return json.loads(command("operator", "jobs", "--json", "--of", "analyst-002", "--dir", named.folder).stdout)
-
-    with named.analyst(2) as other:
-        job = other.submit(DESCENT, {"iterations": 10_000}, force={"loops": "step"}).body["id"]
-        command("operator", "priority", -3, "--of", "analyst-002", "--dir", named.folder)
-        page.find("nav a", "All jobs").click()
-        page.find(f"select[data-path*='{job}'][data-priority='-3']").send_keys("7")
-        page.find(f"select[data-path*='{job}'][data-priority='7']")
-        assert listed()["priorities"] == {"analyst-002": -3}
-
-        page.find(f"button[data-path*='{job}']").click()
-        assert other.wait(job)["error"]["message"] == "an operator cancelled the job"
-        command("operator", "cancel", job, "--dir", named.folder)
