@@ -78,7 +78,10 @@ class ReferencesTest {
                 "timer\\(\\s*\"larkspur\\.([\\w.]+)\"",
                 sourcesIn(COORDINATOR),
                 timer -> exported(timer.group(1)) + "_seconds"));
-        metrics.addAll(found("counter\\(\\s*\"larkspur\\.([\\w.]+)\"", sourcesIn(COORDINATOR), counter -> exported(counter.group(1)) + "_total"));
+        metrics.addAll(found(
+                "counter\\(\\s*\"larkspur\\.([\\w.]+)\"",
+                sourcesIn(COORDINATOR),
+                counter -> exported(counter.group(1)) + "_total"));
         assertThat(keysUnder("metrics.md", "A coordinator")).isNotEmpty().containsExactlyInAnyOrderElementsOf(metrics);
     }
 

@@ -6,6 +6,8 @@
     </encoder>
   </appender>
   <logger name="org.larkspur" level="INFO"/>
+  <!-- It warns whenever a coordinator that has counted jobs restarts within its process. -->
+  <logger name="io.micrometer.core.instrument.composite" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

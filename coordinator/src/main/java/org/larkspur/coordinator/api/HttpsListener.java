@@ -48,8 +48,13 @@ final class HttpsListener {
     }
 
     private static boolean reject(Request request, Response response, Callback callback) {
+        // Jetty fails the requests that it has in hand when it stops, as it does whenever the coordinator restarts
+        // itself.
+        boolean stopping =
+                !request.getConnectionMetaData().getConnector().getServer().isRunning();
+        Rejection fault = stopping ? Rejection.unavailable("this coordinator is stopping") : Rejection.internal();
         Rejection rejection = response.getStatus() == 500
-                ? Rejection.internal()
+                ? fault
                 : Rejection.malformed(response.getStatus(), "the request is not one that HTTP allows");
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, ApiJson.TYPE);
         // Jetty hangs up after such a request, and a client that is not told would send its next into the void.
