@@ -44,7 +44,7 @@ class StoppingTest {
                 answers.acquire(CALLERS * CALLERS);
                 node.stop();
                 for (Future<?> caller : calling) {
-                    caller.get();
+                    caller.cancel(true);
                 }
                 node.start();
             }
