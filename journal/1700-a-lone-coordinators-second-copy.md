@@ -24,7 +24,7 @@ The tests of damage that cannot be mended now damage both copies. The limit in `
 
 `state_dir` and `mark_dir` of a lone coordinator lay on a tmpfs of 400 MB. Under three clients it was filled seven times, to between 0 and 5 MB free, and twice the process was killed meanwhile.
 It came back each time, and all 258 acknowledged results were whole. They were whole again after the first database, the first copy of every file and the log had all been deleted.
-FIVEHUNDRED Three coordinators were not tried so.
+One client was told 500 `INTERNAL`, since Jetty fails the requests that it has in hand when it stops. That is now a 503 (`StoppingTest`). Three coordinators were not tried so.
 
 ## A request id that two ledgers give to two jobs
 
