@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.larkspur.algebra.AxisNames;
@@ -110,6 +111,13 @@ public final class ApiClient {
                 new Matrix(output.path("rows").asInt(), output.path("cols").asInt(), values),
                 new AxisNames(names.apply("row_names"), names.apply("col_names")),
                 LarkspurException.NO_LINE);
+    }
+
+    /** Returns the new job's id. */
+    public String repeat(String id) throws IOException, InterruptedException {
+        return call("POST", jobPath(id) + "/repeat?request_id=" + UUID.randomUUID(), "")
+                .path("id")
+                .asText();
     }
 
     public void cancel(String id) throws IOException, InterruptedException {

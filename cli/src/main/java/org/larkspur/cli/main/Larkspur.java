@@ -16,6 +16,7 @@ import org.larkspur.cli.analyst.JobsCommand;
 import org.larkspur.cli.analyst.LibraryCommand;
 import org.larkspur.cli.analyst.LoginCommand;
 import org.larkspur.cli.analyst.OperatorCommand;
+import org.larkspur.cli.analyst.RepeatCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
             DatasetsCommand.class,
             JobsCommand.class,
             FetchCommand.class,
+            RepeatCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
             OperatorCommand.class,

@@ -55,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
                     authenticator,
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
+            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs)::repeat));
             route(settings.routes, authenticator, new OperatorRoutes(jobs));
             settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());

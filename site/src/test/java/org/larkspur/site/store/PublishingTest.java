@@ -63,8 +63,8 @@ class PublishingTest {
             store.upkeep(0);
             assertThat(firstCell(two.snapshot(), "loans")).isEqualTo(1);
             assertThat(disks.files(disks.state()))
-                    .as("both tables, and the hashes of their keys")
-                    .hasSize(3);
+                    .as("a segment and a list for each table")
+                    .hasSize(4);
 
             two.close();
             store.upkeep(0);
