@@ -48,8 +48,6 @@ final class BatchProducts {
                     addOne(factors, from, rows, design, top, sums, first + from);
                 } else if (MANY_REGISTERS && height - row <= LOW) {
                     addLow(factors, from, rows, design, top, sums, first + from);
-                } else if (width - place <= LANES) {
-                    addThird(factors, from, rows, design, top, sums, first + from);
                 } else {
                     addWhole(factors, from, 0, 0, rows, design, top, sums, first + from);
                 }
@@ -81,10 +79,6 @@ final class BatchProducts {
     /** The products of a design's rows with a matrix that is two vectors wide. */
     static void setTwoThirds(double[] design, int from, int width, double[] b, int top, double[] c) {
         block(design, from, ROWS * ROWS, 0, width, b, top, 2 * LANES, c, 0, 2, MANY_REGISTERS, false);
-    }
-
-    private static void addThird(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
-        block(a, from, ROWS, 0, depth, b, top, ROWS, c, at, 1, MANY_REGISTERS, true);
     }
 
     private static void addLow(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
