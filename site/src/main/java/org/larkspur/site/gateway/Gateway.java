@@ -16,6 +16,7 @@ import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.SiteStore;
 
 /** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */
@@ -62,8 +63,11 @@ public final class Gateway implements AutoCloseable {
         this.peers = new UnreachedPeers(clock);
         this.status =
                 new SiteStatus(store, log, evaluator, new MissingLine(markFolder), new ProvisionalStore(markFolder));
-        this.attempts = new Attempts(new Fence(markFolder), new Suspects(markFolder), store, policy, evaluator, clock);
+        ServedJobs served = new ServedJobs(markFolder);
+        this.attempts =
+                new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.onPublish(() -> calls.values().forEach(call -> call.session().published()));
+        store.onPublish(() -> served.keepOnly(store.versions()));
     }
 
     /** Call it once. It returns without waiting for any coordinator, and closing the gateway closes the dialer. */
@@ -74,6 +78,10 @@ public final class Gateway implements AutoCloseable {
             ticking.cancel();
             dialer.close();
         };
+    }
+
+    public SitePolicy policy() {
+        return policy.current();
     }
 
     /** Whether the log lacks a line that a coordinator has seen. The site then serves nothing. */
