@@ -5,6 +5,7 @@ import pytest
 
 from ...benchmarks.burst.burst import run_burst
 from ...benchmarks.burst.mixes import mix
+from ...benchmarks.burst.scripts import CLEANING
 from ...harness.command import example
 from .. import expect
 from ..example_answers import EXAMPLES
@@ -38,6 +39,15 @@ def test_no_style_of_the_mix_is_slow(consortium, book, seed):
     cells, ranged_passes = slow.cells_and_passes()
     assert cells <= 100, "of some 150,000 cells in the gradients"
     assert ranged_passes == 0
+
+
+def test_filling_and_clamping_every_column_is_not_slow(consortium, book):
+    script = "\n".join(['loans = read("loans")', *CLEANING, 'write(colSds(features), "spreads")'])
+    slow = SlowWork(consortium, book)
+
+    expect.completes(consortium.run(script, {}))
+
+    assert slow.cells_and_passes()[1] == 0
 
 
 @pytest.mark.parametrize("name", EXAMPLES)

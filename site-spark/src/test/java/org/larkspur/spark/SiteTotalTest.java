@@ -153,6 +153,21 @@ class SiteTotalTest {
         }
     }
 
+    @Test
+    void soDoesOneOfAWideClamp() {
+        for (double bound : new double[] {100, Loans.ROWS - 100, 100.5}) {
+            RangeCheck narrow = countBefore(bound);
+            RowExpr wide = column(Loans.POSITION)
+                    .input(0)
+                    .select(IntStream.range(0, 8).map(_ -> Loans.POSITION).toArray());
+            Fragment sum = new Fragment.Sums(ALL, wide.zip(BinaryOp.MIN, RowExpr.constant(bound)));
+
+            assertThat(site.agreed(
+                            new RangeCheck(sum, narrow.scope(), narrow.steps(), narrow.roots(), narrow.allowance())))
+                    .isInstanceOf(bound % 1 == 0 ? Refusal.class : Cells.class);
+        }
+    }
+
     private static RangeCheck countBefore(double rounded) {
         List<RangeCheck.Step> steps = List.of(
                 new RangeCheck.Step(List.of(), RangeCheck.Step.EXACT),
