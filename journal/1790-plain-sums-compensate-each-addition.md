@@ -1,0 +1,14 @@
+# Plain sums compensate each addition
+
+**Problem.** [1534](1534-a-shift-in-two-parts.md) left about 1e-11 of one-sided rounding in sums of one column, and of flags that were centred in the file. A script can magnify that past 1e-9.
+
+That entry rejected compensation as several times the work in the hottest loop. But the hottest loop is a gradient's, and a plain sum is mostly asked once.
+
+**Decision.** A sum whose weights are all 1 leaves the stacked product, and keeps what each addition loses in a second vector (`CompensatedColumnSums`). Every cell that is counted term by term does the same (`CompensatedSum.addAll`).
+The gate's evidence is as it was. On 100,000 centred flags both now give the exact sum.
+
+**Cost.** The wide kernel was 0.4% of a lender's time under the `cleaned` mix, which has the most plain sums.
+
+**Left.** Products with other weights, and sums that the planner reads from X'X, still add each batch of rows plainly.
+
+**Test.** `FoldedRoundingTest.norDoThoseOfFlagsThatWereCentredInTheFile`.
