@@ -172,6 +172,14 @@ def test_no_argument_moves_the_fill_of_a_few_gaps(client):
     assert LOANS.months.quantile(0.4) < fills[0] < LOANS.months.quantile(0.6)
 
 
+@pytest.mark.parametrize("force", [{"gram": "scan", "rows": "keep"}, {"gram": "sites"}, {"planner": "naive"}])
+def test_that_fill_is_learned_under_any_plan(cluster, force):
+    args = {"data": "loans", "columns": "months, debt", "where": 'term == "long"'}
+    forced, usual = (cluster.run("library:prepare", args, force=plan) for plan in (force, {}))
+    assert forced.completed, forced.error
+    assert_allclose(forced.outputs["model_encoding"], usual.outputs["model_encoding"], rtol=1e-9)
+
+
 @pytest.mark.parametrize("encoding", ["auto", "woe"])
 def test_an_ordinary_fit_on_such_columns_completes(client, encoding):
     columns = ["log(income)", "savings / income", "late", "log(1 + enquiries)", "months", "home", "arrears"]

@@ -52,20 +52,23 @@ record ScreenedWork(Work admitted, List<Probe> probes, List<Optional<Verdict>> o
             return evaluation;
         }
         return evaluation.thenCombine(
-                rarity, (evaluated, found) -> found.map(this::refused).orElseGet(() -> merged(evaluated, probed)));
+                rarity, (evaluated, found) -> merged(evaluated, found, probed));
     }
 
     private List<Verdict> refused(Refusal refusal) {
         return Collections.nCopies(objections.size(), new Verdict.Refused(refusal));
     }
 
-    private List<Verdict> merged(List<Verdict> evaluated, Runnable probed) {
+    private List<Verdict> merged(List<Verdict> evaluated, Optional<Refusal> rarity, Runnable probed) {
         Iterator<Verdict> next = evaluated.iterator();
         for (Probe probe : probes) {
             Optional<Refusal> objection = probe.objectionAfter(next.next());
             if (objection.isPresent()) {
                 return refused(objection.get());
             }
+        }
+        if (rarity.isPresent()) {
+            return refused(rarity.get());
         }
         probed.run();
         return objections.stream()

@@ -110,7 +110,7 @@ final class ProcedureShapes implements Screen {
     private static boolean isTest(RowExpr value) {
         return value.op() instanceof RowOp.Concat || value.op() instanceof RowOp.Select
                 ? value.inputs().stream().allMatch(input -> input.op().isLogical())
-                : value.op().isLogical() || !value.variesByRow();
+                : value.op().isLogical() || value.op() instanceof RowOp.Recall || !value.variesByRow();
     }
 
     /** Jobs share one X'X of a whole dataset, and the premises of it, from which each takes the cells of its own columns. */
