@@ -14,6 +14,8 @@ import org.larkspur.cli.analyst.ExplainCommand;
 import org.larkspur.cli.analyst.FetchCommand;
 import org.larkspur.cli.analyst.JobsCommand;
 import org.larkspur.cli.analyst.LibraryCommand;
+import org.larkspur.cli.analyst.LoginCommand;
+import org.larkspur.cli.analyst.OperatorCommand;
 import org.larkspur.cli.analyst.RepeatCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
@@ -47,6 +49,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 110,
         subcommands = {
             DemoCommand.class,
+            LoginCommand.class,
             RunCommand.class,
             ExplainCommand.class,
             DatasetsCommand.class,
@@ -55,6 +58,7 @@ import picocli.CommandLine.ScopeType;
             RepeatCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
+            OperatorCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             SiteCommand.class,
