@@ -51,8 +51,7 @@ record ScreenedWork(Work admitted, List<Probe> probes, List<Optional<Verdict>> o
             probed.run();
             return evaluation;
         }
-        return evaluation.thenCombine(
-                rarity, (evaluated, found) -> merged(evaluated, found, probed));
+        return evaluation.thenCombine(rarity, (evaluated, found) -> merged(evaluated, found, probed));
     }
 
     private List<Verdict> refused(Refusal refusal) {

@@ -108,9 +108,12 @@ final class ProcedureShapes implements Screen {
 
     /** Tests may be counted in all of a site's rows, from which a fill is learned that no cohort moves. */
     private static boolean isTest(RowExpr value) {
-        return value.op() instanceof RowOp.Concat || value.op() instanceof RowOp.Select
-                ? value.inputs().stream().allMatch(input -> input.op().isLogical())
-                : value.op().isLogical() || value.op() instanceof RowOp.Recall || !value.variesByRow();
+        return switch (value.op()) {
+            case RowOp.Concat _, RowOp.Select _ ->
+                value.inputs().stream().allMatch(input -> input.op().isLogical());
+            case RowOp.Recall _ -> true;
+            default -> value.op().isLogical() || !value.variesByRow();
+        };
     }
 
     /** Jobs share one X'X of a whole dataset, and the premises of it, from which each takes the cells of its own columns. */
