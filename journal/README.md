@@ -636,3 +636,30 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1655](1655-trying-to-lose-a-result.md) | Trying to lose a result from the ledger's database |
 | [1665](1665-what-the-librarys-answers-give-away.md) | What the library's answers give away |
 | [1670](1670-the-promises-with-a-new-ledger-and-loops-that-run-ahead.md) | The promises, with a new ledger and loops that run ahead |
+| [1700](1700-a-lone-coordinators-second-copy.md) | A lone coordinator's second copy |
+| [1701](1701-suspending-jobs.md) | Suspending jobs, in place of an overdraft and lent places |
+| [1702](1702-sign-in-operators-and-revocation.md) | Sign-in, operators and revocation |
+| [1715](1715-compressed-columns.md) | Compressed columns |
+| [1716](1716-blocks-that-stay-in-rows.md) | Blocks that stay in rows |
+| [1717](1717-columns-on-demand.md) | Columns on demand |
+| [1730](1730-segments-cut-by-position.md) | A table is a list of segments, cut by position |
+| [1731](1731-moments-after-an-append.md) | A table of moments goes on from the last version's |
+| [1745](1745-a-book-like-a-loan-tape.md) | A book like a loan tape |
+| [1746](1746-subtotals-and-chance.md) | Subtotals in part of a file, and sums that are chance |
+| [1747](1747-importing-on-all-the-cores.md) | Importing on all the cores |
+| [1760](1760-noise-keyed-on-the-rows.md) | Noise that is keyed on the rows |
+| [1761](1761-the-same-rows-and-the-rare-ones.md) | The same rows for every curve, and a site that looks for rare ones |
+| [1762](1762-what-exact-answers-leave-open.md) | What exact answers leave open |
+| [1763](1763-an-old-version-serves-only-repeats.md) | An old version serves only repeats |
+| [1775](1775-an-auc-without-bins.md) | An AUC without bins |
+| [1776](1776-searches-that-write-only-losses.md) | Searches that write only losses |
+| [1777](1777-a-model-as-sql.md) | A model as SQL |
+| [1790](1790-plain-sums-compensate-each-addition.md) | Plain sums compensate each addition |
+| [1791](1791-spend-the-proofs-room.md) | Spend the proof's room |
+| [1792](1792-clamps-are-bounded-once.md) | Fills and clamps are bounded once |
+| [1793](1793-derived-tables-on-a-loan-tape.md) | Derived tables on a loan tape |
+| [1805](1805-half-the-work-in-a-run.md) | Half the work in a run |
+| [1806](1806-conjugate-gradient-by-its-text.md) | Conjugate gradient, known by its text |
+| [1807](1807-the-collector-and-the-descents.md) | The collector, and the descents at the centre |
+| [1820](1820-a-scale-only-moves-the-point.md) | An error in a column's scale only moves the point |
+| [1821](1821-descents-as-people-write-them.md) | Descents as people write them |
