@@ -195,7 +195,7 @@ sealed interface Operand {
         public Derived select(int[] chosen) {
             RowExpr some = expr.select(chosen);
             return new Derived(
-                    some, new DerivedTable(RowFormula.evenIfNarrow(some).orElseThrow(), table.tables()));
+                    some, new DerivedTable(RowFormula.ofAnyWidth(some).orElseThrow(), table.tables()));
         }
 
         @Override
