@@ -69,7 +69,7 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
-        Dispatcher next = new Dispatcher(leaderTerm, documents, engine, limits, threads);
+        Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, waitReasons, threads);
         try {
             next.enqueue(ledger.unfinished());
         } finally {
@@ -109,12 +109,8 @@ public final class Jobs implements Leadership, AutoCloseable {
         documents.checkRoomForJob(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, planOf(request));
-        Optional<Job> accepted = ledger.job(id);
-        if (accepted.isEmpty()) {
-            return repeated(ledger.requested(analyst, requestId).orElseThrow(), request);
-        }
         LOG.info("job {}: accepted from {}", id, analyst);
-        leading.enqueue(List.of(accepted.get()));
+        leading.enqueue(List.of(ledger.job(id).orElseThrow()));
         return id;
     }
 
@@ -173,7 +169,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         if (job == null) {
             return Optional.empty();
         }
-        return Optional.of(job.hasEnded() ? finalStatus(job) : new JobStatus(job, progress, waitingFor(job, leading)));
+        return Optional.of(job.hasEnded() ? finalStatus(job) : new JobStatus(job, progress, leading.reasonToWait(job)));
     }
 
     /** A job that has already ended stays as it is. */
@@ -205,12 +201,14 @@ public final class Jobs implements Leadership, AutoCloseable {
         return documents;
     }
 
-    public int running() {
-        return Optional.ofNullable(dispatcher).map(Dispatcher::running).orElse(0);
+    public JobControl control() {
+        Dispatcher leading = leading();
+        leading.leaderTerm().confirm();
+        return new JobControl(ledger, leading);
     }
 
-    public int queued() {
-        return Optional.ofNullable(dispatcher).map(Dispatcher::waiting).orElse(0);
+    public JobLoad load() {
+        return Optional.ofNullable(dispatcher).map(Dispatcher::load).orElse(JobLoad.NONE);
     }
 
     @Override
@@ -249,9 +247,5 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     private JobStatus finalStatus(Job job) throws IOException {
         return new JobStatus(job, documents.report(job.id()), Optional.empty());
-    }
-
-    private Optional<String> waitingFor(Job job, Dispatcher leading) {
-        return leading.reasonToWait(job).or(() -> waitReasons.apply(new AttemptId(job.id(), job.attempt())));
     }
 }
