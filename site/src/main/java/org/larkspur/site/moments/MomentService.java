@@ -63,6 +63,7 @@ public final class MomentService {
     private final Scan scan;
     private final PlainAggregates plain;
     private final BuildQueue queue;
+    private final SampleRows sampleRows = new SampleRows();
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
     private final SharedBuilds<Key, TableEvidence> evidence;
@@ -153,11 +154,12 @@ public final class MomentService {
         return table(request, moments)
                 .whole()
                 .filter(AuditedTable::inRange)
-                .map(whole -> new KeptProduct(
-                        whole,
-                        auditSample(request, moments, whole),
-                        row -> rows.uncheckedRow(row, columns),
-                        among(columns, left.get())))
+                .map(whole -> {
+                    AuditSample sample = auditSample(request, moments, whole);
+                    var cells = sampleRows.reader(
+                            keyOf(request, moments), sample.rows(), row -> rows.uncheckedRow(row, columns));
+                    return new KeptProduct(whole, sample, cells, among(columns, left.get()));
+                })
                 .flatMap(kept -> {
                     try {
                         return kept.times(among(columns, right.get()), product.factor(), request.rules());
