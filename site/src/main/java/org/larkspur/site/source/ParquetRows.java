@@ -73,7 +73,7 @@ final class ParquetRows implements Closeable {
                         Optional.of(key).filter(_ -> end == columns.size()),
                         tiles * ParquetColumns.TILE_ROWS);
                 rows.shares.add(
-                        new Share(threads == 0 ? some : new ReadAhead<>(some, BATCHES_AHEAD), first, end - first));
+                        new Share(threads == 0 ? some : new BatchesAhead<>(some, BATCHES_AHEAD), first, end - first));
                 first = end;
             }
             rows.sendTo(sink, new double[columns.size()]);
