@@ -639,6 +639,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1700](1700-a-lone-coordinators-second-copy.md) | A lone coordinator's second copy |
 | [1701](1701-suspending-jobs.md) | Suspending jobs, in place of an overdraft and lent places |
 | [1702](1702-sign-in-operators-and-revocation.md) | Sign-in, operators and revocation |
+| [1703](1703-a-thousand-submissions-at-once.md) | Where a thousand submissions spend their time |
 | [1715](1715-compressed-columns.md) | Compressed columns |
 | [1716](1716-blocks-that-stay-in-rows.md) | Blocks that stay in rows |
 | [1717](1717-columns-on-demand.md) | Columns on demand |
