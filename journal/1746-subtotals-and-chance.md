@@ -17,7 +17,7 @@ The same rows adding up in a second column count too, and so does a row with unu
 - The first version refused 335 of 400 files of round amounts that had been converted from another currency. They have no common divisor, and their sums recur all the same.
 - Counting other runs with the same sum did not cure that, and hid true subtotals. Counting equal cells did, since 512 cells make 130,000 pairs.
 - Sine waves match again at each turn, so a pattern now counts once.
-- The worst kind now raises 4 alarms in 4,433 files, and 17 kinds raise none.
+- The worst kind now raises 3 alarms in 4,433 files, and 19 kinds raise none.
 
 | Found, of 100 files of 500 rows with one column | 1 group of 30 | 2 | 3 | 6 of 20 | 30 of 3 |
 |---|---|---|---|---|---|
