@@ -63,6 +63,9 @@ So a lone wide pass over a compressed table in memory costs about 40% more. Jobs
 - **A transposition for any width of vector,** in stages through the first-level cache, took 590 to 650 ns a row against 430 to 480 for four by four in registers. With AVX2 it was 780 to 950 against 630 to 720.
 - **The encoder** first took 30 ns a cell. Choosing the commonest value from a sample, and masks in place of branches on gaps and zeros, took it to 21. Its profile is now flat.
 - **The importer's JVM has no Vector API,** and failed on a class that held both packing and unpacking. They are two classes.
+- **A request for each run of columns** made 132 columns slower than 360 on an uncapped disk, at 1,127 ns a row against 676. Reading across gaps of four pages took it to 770.
+  For twelve scattered columns that doubled the bytes, so a narrow pass does not do it.
+- **The gate's sample for a product from a kept X'X** is thousands of single rows, and a cell picked out of a chunk takes about 100 ns. `SampleRows` keeps them side by side for the next iteration. Its gain was not timed.
 - The decoders take about a second of CPU until they are compiled, so the warm-up ends with a compressible table.
 
 ## Open

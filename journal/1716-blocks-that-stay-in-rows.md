@@ -26,4 +26,7 @@ A narrower one picks its cells out, and checks them by column. Either way the ch
 | 12 neighbouring columns | 443, 452 | 84, 78 | 98 |
 | 12 scattered columns | 405, 465 | 171, 185 | 98 |
 
+The burst's 200 jobs on one lender of 48,000 rows, taking turns, cost that lender 53.2, 54.0 and 53.7 CPU seconds before, and 47.8, 53.0 and 57.4 after, with segments too.
+That is no difference within the noise. The whole burst was not run.
+
 **The price.** From a disk, such a block is read whole, however narrow the job. In memory the count is of the bytes copied; the cache lines that hold twelve scattered cells are a quarter of the row.

@@ -106,7 +106,18 @@ final class BlockCopy {
         for (int first = columns.nextSetBit(0); first >= 0; first = columns.nextSetBit(columns.nextClearBit(first))) {
             copyOrList(directory.start(first), directory.start(columns.nextClearBit(first)), wanted);
         }
+        if (!ColumnSets.areFew(columns, original.cols())) {
+            addShortGaps(wanted);
+        }
         read(wanted);
+    }
+
+    private static void addShortGaps(BitSet wanted) {
+        for (int gap = wanted.nextClearBit(Math.max(0, wanted.nextSetBit(0))); gap < wanted.length(); ) {
+            int end = wanted.nextSetBit(gap);
+            wanted.set(gap, end, end - gap <= LONGEST_GAP_READ);
+            gap = wanted.nextClearBit(end);
+        }
     }
 
     private void fetch(int from, int to) {
@@ -124,11 +135,6 @@ final class BlockCopy {
     }
 
     private void read(BitSet wanted) {
-        for (int gap = wanted.nextClearBit(Math.max(0, wanted.nextSetBit(0))); gap < wanted.length(); ) {
-            int end = wanted.nextSetBit(gap);
-            wanted.set(gap, end, end - gap <= LONGEST_GAP_READ);
-            gap = wanted.nextClearBit(end);
-        }
         wanted.andNot(pagesRead);
         if (!wanted.isEmpty()) {
             touchingMapping(() -> disk.orElseThrow().read(original.start() / PAGE * PAGE, wanted, pages));
