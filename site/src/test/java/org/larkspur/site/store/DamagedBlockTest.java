@@ -160,7 +160,13 @@ class DamagedBlockTest {
 
         damage();
 
-        assertThat(ask(new Fragment.Sums(cohort, X))).isNotInstanceOf(Cleared.class);
+        assertThat(ask(new Fragment.Cross(cohort, X, SCORE))).isNotInstanceOf(Cleared.class);
+        if (byRows()) {
+            // Unlike a product, a sum never reads that tile, whose rows have checksums of their own.
+            assertRight(new Fragment.Sums(cohort, X));
+        } else {
+            assertThat(ask(new Fragment.Sums(cohort, X))).isNotInstanceOf(Cleared.class);
+        }
     }
 
     @Test
