@@ -12,7 +12,7 @@ Four more routes of [1665](1665-what-the-librarys-answers-give-away.md), none of
 | Class the column, and only name the bins by the curve | Chosen. A bin whose rows the curve lacks takes the missing cells |
 
 A ratio and its inverse have no stored column in common, so the one that is mostly under 1 keeps its round edges. That is the usual way up for a debt ratio. Still refused: a square or inverse of negative values,
-and a curve whose missing cells would lie in two intervals.
+and a curve whose missing cells would lie in two intervals. With many zeros and a few gaps, as in `log(Assets)`, the zeros must join the gaps' bin, and the analyst is warned.
 
 **A rare value.** The gate tells "under 50" and no more, and nearly every count column has a tail of under 50 rows. To deny on that would deny `log(1 + enquiries)`. A probe could get exact counts past the gate by adding a random fold as a decoy,
 but that leans on one of the gate's holes. So the site reads the column itself, beside the job's first step. It stops at the thirteenth different value, which for an amount is in the first block, and remembers the answer.

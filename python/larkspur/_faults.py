@@ -74,6 +74,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
             "estimated across the sites. Check the bins, or group the levels in an expression of your own."
         )
+    elif problem == "has its gaps in an interval":
+        _arguments.warn(
+            f"the many rows in which '{variable.name}' is missing share a bin with others, since its column has both "
+            'zeros and gaps. Bin the column itself or "log(1 + x)", or turn a ratio upside down.'
+        )
     elif problem == "has a rare value":
         _arguments.warn(
             f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "

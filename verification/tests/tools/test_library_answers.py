@@ -33,6 +33,7 @@ def _loans():
     loans["limit"], loans["trend"] = random.gamma(9, 500, ROWS), random.normal(size=ROWS)
     # The first borrower alone was late three times, has two cards, no limit and no months, and is in arrears on a boat.
     loans.loc[0, ["late", "cards", "limit", "months", "home", "arrears"]] = [3, 2, 0, np.nan, "boat", 500]
+    loans["assets"] = loans.savings.where(loans.index >= 10)
     return loans
 
 
@@ -113,6 +114,8 @@ def test_the_few_rows_that_a_curve_lacks_stay_in_their_bin(client):
         assert len(one) > 8 and sorted(one.event_rate) == sorted(other.event_rate)
     model = LogisticRegression(penalty=None, encoding="woe", client=client)
     assert_matches_statsmodels(model.fit("loans", "bad", ["income / months", "log(limit)", "log(savings)"]), LOANS)
+    with pytest.warns(UserWarning, match="zeros and gaps"):
+        client.woe("loans", "log(assets)", "bad")
     with pytest.raises(errors.TooFewRows, match="negative values"):
         client.woe("loans", "trend ** 2", "bad")
 
