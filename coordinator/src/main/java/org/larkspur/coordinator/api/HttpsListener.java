@@ -56,6 +56,7 @@ final class HttpsListener {
         Rejection rejection = response.getStatus() == 500
                 ? fault
                 : Rejection.malformed(response.getStatus(), "the request is not one that HTTP allows");
+        response.setStatus(rejection.status());
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, ApiJson.TYPE);
         // Jetty hangs up after such a request, and a client that is not told would send its next into the void.
         response.getHeaders().put(HttpHeader.CONNECTION, "close");
