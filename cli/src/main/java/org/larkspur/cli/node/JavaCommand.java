@@ -43,6 +43,7 @@ public final class JavaCommand {
             "-XX:CompileCommand=inline,org.larkspur.kernels.path.BatchProducts::block",
             "-XX:CompileCommand=dontinline,org.larkspur.kernels.path.BatchProducts::addWhole",
             "-XX:CompileCommand=dontinline,org.larkspur.kernels.path.BatchProducts::addLow",
+            "-XX:CompileCommand=dontinline,org.larkspur.kernels.path.BatchProducts::addTall",
             "-XX:CompileCommand=dontinline,org.larkspur.kernels.path.BatchProducts::set*",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.Lanes::*",
             "-XX:CompileCommand=inline,org.larkspur.kernels.scan.*::at",

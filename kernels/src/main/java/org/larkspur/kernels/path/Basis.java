@@ -4,7 +4,9 @@ import static org.larkspur.kernels.path.BatchProducts.HEIGHT;
 import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.WIDTH;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
+import static org.larkspur.kernels.path.PathBatch.STRIP;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.scan.Lanes;
@@ -64,25 +66,30 @@ final class Basis {
      * @param sums room for the sums of one register block
      */
     void times(double[] design, int rows, double[] sums, double[] out) {
+        Arrays.fill(out, 0, rank * ROWS, 0);
         for (int block = 0; block < starts.length; block++) {
             int lanes = Lanes.padded(sizeOf(block));
-            int top = starts[block] * width;
-            for (int row = 0; row < rows; row += HEIGHT) {
-                if (lanes == WIDTH) {
-                    BatchProducts.setStrided(design, row * ROWS, ROWS * ROWS, 0, width, blocks, top, WIDTH, sums, 0);
-                } else {
-                    BatchProducts.setTwoThirds(design, row * ROWS, width, blocks, top, sums);
+            for (int first = 0; first < width; first += STRIP) {
+                int top = starts[block] * width + first * lanes;
+                int depth = Math.min(STRIP, width - first);
+                for (int row = 0; row < rows; row += HEIGHT) {
+                    int from = first * ROWS + row * STRIP;
+                    if (lanes == WIDTH) {
+                        BatchProducts.setThreeThirds(design, from, depth, blocks, top, sums);
+                    } else {
+                        BatchProducts.setTwoThirds(design, from, depth, blocks, top, sums);
+                    }
+                    addTransposed(sums, sizeOf(block), lanes, out, starts[block] * ROWS + row);
                 }
-                transpose(sums, sizeOf(block), lanes, out, starts[block] * ROWS + row);
             }
         }
         DotProducts.of(design, rows, others, width, out, inBlocks * ROWS);
     }
 
-    private static void transpose(double[] block, int vectors, int lanes, double[] out, int at) {
+    private static void addTransposed(double[] block, int vectors, int lanes, double[] out, int at) {
         for (int k = 0; k < vectors; k++) {
             for (int row = 0; row < HEIGHT; row++) {
-                out[at + k * ROWS + row] = block[row * lanes + k];
+                out[at + k * ROWS + row] += block[row * lanes + k];
             }
         }
     }

@@ -1,13 +1,14 @@
 package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.PathBatch.ROWS;
+import static org.larkspur.kernels.path.PathBatch.STRIP;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The matrix products of a {@link PathBatch}, as outer products in register blocks. A left factor is kept in strips of {@link
- * PathBatch#ROWS} columns, so that the distance between its rows is a constant and takes no register. The blocks are written
+ * The matrix products of a {@link PathBatch}, as outer products in register blocks. A left factor is kept in strips of
+ * columns, so that the distance between its rows is a constant and takes no register. The blocks are written
  * out, because a vector that is passed to a call may be boxed.
  */
 final class BatchProducts {
@@ -36,7 +37,7 @@ final class BatchProducts {
 
     /**
      * {@code sums += factors %*% design}, over the design's first rows and places. The factors have a {@link #paddedHeight}.
-     * The sums are in strips as the design is, and have the {@link #heightOfSums}.
+     * The sums are in strips of {@link PathBatch#ROWS} places, and have the {@link #heightOfSums}.
      */
     static void add(double[] factors, int height, double[] design, int rows, int width, double[] sums) {
         for (int place = 0; place < width; place += WIDTH) {
@@ -49,7 +50,7 @@ final class BatchProducts {
                 } else if (MANY_REGISTERS && height - row <= LOW) {
                     addLow(factors, from, rows, design, top, sums, first + from);
                 } else {
-                    addWhole(factors, from, 0, 0, rows, design, top, sums, first + from);
+                    addTall(factors, from, rows, design, top, sums, first + from);
                 }
             }
         }
@@ -61,49 +62,53 @@ final class BatchProducts {
     }
 
     /** One {@link #block} of {@code c += a %*% b}, for rows as long as a batch. */
-    static void addWhole(double[] a, int from, int strip, int first, int end, double[] b, int top, double[] c, int at) {
-        block(a, from, strip, first, end, b, top, ROWS, c, at, 3, MANY_REGISTERS, true);
+    static void addWhole(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
+        block(a, from, ROWS, depth, b, top, ROWS, c, at, ROWS, 3, MANY_REGISTERS, true);
     }
 
     /** Likewise for {@code c = a %*% b}. */
-    static void setWhole(double[] a, int from, int strip, int first, int end, double[] b, int top, double[] c, int at) {
-        block(a, from, strip, first, end, b, top, ROWS, c, at, 3, MANY_REGISTERS, false);
+    static void setWhole(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
+        block(a, from, ROWS, depth, b, top, ROWS, c, at, ROWS, 3, MANY_REGISTERS, false);
     }
 
-    /** Likewise for rows of any length. */
-    static void setStrided(
-            double[] a, int from, int strip, int first, int end, double[] b, int top, int stride, double[] c, int at) {
-        block(a, from, strip, first, end, b, top, stride, c, at, 3, MANY_REGISTERS, false);
+    /** As {@link #addWhole}, where the rows of {@code b} and {@code c} have any length. */
+    static void addStrided(double[] a, int from, int depth, double[] b, int top, double[] c, int at, int stride) {
+        block(a, from, ROWS, depth, b, top, stride, c, at, stride, 3, MANY_REGISTERS, true);
     }
 
-    /** The products of a design's rows with a matrix that is two vectors wide. */
-    static void setTwoThirds(double[] design, int from, int width, double[] b, int top, double[] c) {
-        block(design, from, ROWS * ROWS, 0, width, b, top, 2 * LANES, c, 0, 2, MANY_REGISTERS, false);
+    /** The products of some rows of a design's strip with a matrix that is two vectors wide. */
+    static void setTwoThirds(double[] design, int from, int depth, double[] b, int top, double[] c) {
+        block(design, from, STRIP, depth, b, top, 2 * LANES, c, 0, 2 * LANES, 2, MANY_REGISTERS, false);
+    }
+
+    /** Likewise for three vectors. */
+    static void setThreeThirds(double[] design, int from, int depth, double[] b, int top, double[] c) {
+        block(design, from, STRIP, depth, b, top, WIDTH, c, 0, WIDTH, 3, MANY_REGISTERS, false);
+    }
+
+    private static void addTall(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
+        block(a, from, ROWS, depth, b, top, STRIP, c, at, ROWS, 3, MANY_REGISTERS, true);
     }
 
     private static void addLow(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
-        block(a, from, ROWS, 0, depth, b, top, ROWS, c, at, 3, false, true);
+        block(a, from, ROWS, depth, b, top, STRIP, c, at, ROWS, 3, false, true);
     }
 
     /**
      * Each product is summed from zero, in order. A site has this inlined, so that each caller's copy has only what it needs.
-     *
-     * @param from where the block's first row begins in the first strip of {@code a}
-     * @param strip from one strip of {@code a} to the next
-     * @param first the first column of {@code a} that counts, and the row of {@code b} that begins at {@code top}
-     * @param stride from one row of {@code b} or {@code c} to the next
+     * The rows of the three matrices lie {@code apart}, {@code down} and {@code stride} cells from each other.
      */
     private static void block(
             double[] a,
             int from,
-            int strip,
-            int first,
-            int end,
+            int apart,
+            int depth,
             double[] b,
             int top,
-            int stride,
+            int down,
             double[] c,
             int at,
+            int stride,
             int vectors,
             boolean tall,
             boolean adds) {
@@ -116,47 +121,46 @@ final class BatchProducts {
         DoubleVector s50 = zero, s51 = zero, s52 = zero;
         DoubleVector s60 = zero, s61 = zero, s62 = zero;
         DoubleVector s70 = zero, s71 = zero, s72 = zero;
-        for (int col = first, row = top; col != end; col++, row += stride) {
-            int k = from + col + col / ROWS * (strip - ROWS);
+        for (int k = from, row = top; k < from + depth; k++, row += down) {
             DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, row);
-            DoubleVector b1 = vectors > 1 ? DoubleVector.fromArray(SPECIES, b, row + LANES) : b0;
+            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, row + LANES);
             DoubleVector b2 = vectors > 2 ? DoubleVector.fromArray(SPECIES, b, row + 2 * LANES) : b0;
             DoubleVector x = DoubleVector.broadcast(SPECIES, a[k]);
             s00 = x.fma(b0, s00);
-            s01 = vectors > 1 ? x.fma(b1, s01) : s01;
+            s01 = x.fma(b1, s01);
             s02 = vectors > 2 ? x.fma(b2, s02) : s02;
-            keepOrder(vectors, k, -1 - end);
-            x = DoubleVector.broadcast(SPECIES, a[k + ROWS]);
+            keepOrder(vectors, k, -1 - depth);
+            x = DoubleVector.broadcast(SPECIES, a[k + apart]);
             s10 = x.fma(b0, s10);
-            s11 = vectors > 1 ? x.fma(b1, s11) : s11;
+            s11 = x.fma(b1, s11);
             s12 = vectors > 2 ? x.fma(b2, s12) : s12;
-            keepOrder(vectors, k, -2 - end);
-            x = DoubleVector.broadcast(SPECIES, a[k + 2 * ROWS]);
+            keepOrder(vectors, k, -2 - depth);
+            x = DoubleVector.broadcast(SPECIES, a[k + 2 * apart]);
             s20 = x.fma(b0, s20);
-            s21 = vectors > 1 ? x.fma(b1, s21) : s21;
+            s21 = x.fma(b1, s21);
             s22 = vectors > 2 ? x.fma(b2, s22) : s22;
-            keepOrder(vectors, k, -3 - end);
-            x = DoubleVector.broadcast(SPECIES, a[k + 3 * ROWS]);
+            keepOrder(vectors, k, -3 - depth);
+            x = DoubleVector.broadcast(SPECIES, a[k + 3 * apart]);
             s30 = x.fma(b0, s30);
-            s31 = vectors > 1 ? x.fma(b1, s31) : s31;
+            s31 = x.fma(b1, s31);
             s32 = vectors > 2 ? x.fma(b2, s32) : s32;
 
             if (tall) {
-                x = DoubleVector.broadcast(SPECIES, a[k + 4 * ROWS]);
+                x = DoubleVector.broadcast(SPECIES, a[k + 4 * apart]);
                 s40 = x.fma(b0, s40);
-                s41 = vectors > 1 ? x.fma(b1, s41) : s41;
+                s41 = x.fma(b1, s41);
                 s42 = vectors > 2 ? x.fma(b2, s42) : s42;
-                x = DoubleVector.broadcast(SPECIES, a[k + 5 * ROWS]);
+                x = DoubleVector.broadcast(SPECIES, a[k + 5 * apart]);
                 s50 = x.fma(b0, s50);
-                s51 = vectors > 1 ? x.fma(b1, s51) : s51;
+                s51 = x.fma(b1, s51);
                 s52 = vectors > 2 ? x.fma(b2, s52) : s52;
-                x = DoubleVector.broadcast(SPECIES, a[k + 6 * ROWS]);
+                x = DoubleVector.broadcast(SPECIES, a[k + 6 * apart]);
                 s60 = x.fma(b0, s60);
-                s61 = vectors > 1 ? x.fma(b1, s61) : s61;
+                s61 = x.fma(b1, s61);
                 s62 = vectors > 2 ? x.fma(b2, s62) : s62;
-                x = DoubleVector.broadcast(SPECIES, a[k + 7 * ROWS]);
+                x = DoubleVector.broadcast(SPECIES, a[k + 7 * apart]);
                 s70 = x.fma(b0, s70);
-                s71 = vectors > 1 ? x.fma(b1, s71) : s71;
+                s71 = x.fma(b1, s71);
                 s72 = vectors > 2 ? x.fma(b2, s72) : s72;
             }
         }
@@ -170,24 +174,22 @@ final class BatchProducts {
             (adds ? s60.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride)) : s60).intoArray(c, at + 6 * stride);
             (adds ? s70.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride)) : s70).intoArray(c, at + 7 * stride);
         }
-        if (vectors > 1) {
-            (adds ? s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)) : s01).intoArray(c, at + LANES);
-            (adds ? s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)) : s11)
-                    .intoArray(c, at + stride + LANES);
-            (adds ? s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)) : s21)
-                    .intoArray(c, at + 2 * stride + LANES);
-            (adds ? s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)) : s31)
-                    .intoArray(c, at + 3 * stride + LANES);
-            if (tall) {
-                (adds ? s41.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + LANES)) : s41)
-                        .intoArray(c, at + 4 * stride + LANES);
-                (adds ? s51.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + LANES)) : s51)
-                        .intoArray(c, at + 5 * stride + LANES);
-                (adds ? s61.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + LANES)) : s61)
-                        .intoArray(c, at + 6 * stride + LANES);
-                (adds ? s71.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + LANES)) : s71)
-                        .intoArray(c, at + 7 * stride + LANES);
-            }
+        (adds ? s01.add(DoubleVector.fromArray(SPECIES, c, at + LANES)) : s01).intoArray(c, at + LANES);
+        (adds ? s11.add(DoubleVector.fromArray(SPECIES, c, at + stride + LANES)) : s11)
+                .intoArray(c, at + stride + LANES);
+        (adds ? s21.add(DoubleVector.fromArray(SPECIES, c, at + 2 * stride + LANES)) : s21)
+                .intoArray(c, at + 2 * stride + LANES);
+        (adds ? s31.add(DoubleVector.fromArray(SPECIES, c, at + 3 * stride + LANES)) : s31)
+                .intoArray(c, at + 3 * stride + LANES);
+        if (tall) {
+            (adds ? s41.add(DoubleVector.fromArray(SPECIES, c, at + 4 * stride + LANES)) : s41)
+                    .intoArray(c, at + 4 * stride + LANES);
+            (adds ? s51.add(DoubleVector.fromArray(SPECIES, c, at + 5 * stride + LANES)) : s51)
+                    .intoArray(c, at + 5 * stride + LANES);
+            (adds ? s61.add(DoubleVector.fromArray(SPECIES, c, at + 6 * stride + LANES)) : s61)
+                    .intoArray(c, at + 6 * stride + LANES);
+            (adds ? s71.add(DoubleVector.fromArray(SPECIES, c, at + 7 * stride + LANES)) : s71)
+                    .intoArray(c, at + 7 * stride + LANES);
         }
         if (vectors > 2) {
             (adds ? s02.add(DoubleVector.fromArray(SPECIES, c, at + 2 * LANES)) : s02).intoArray(c, at + 2 * LANES);
@@ -213,9 +215,10 @@ final class BatchProducts {
     /**
      * A test that never holds. The compiler moves no load across it, and would otherwise load all four factors at once.
      * Twelve sums and three vectors leave AVX2 only one register for them ({@code journal/1645}). It would see through a constant.
+     * The taller block of AVX-512 gains an eighth by it too.
      */
     private static void keepOrder(int vectors, int index, int negative) {
-        if (!MANY_REGISTERS && vectors > 2 && index == negative) {
+        if (vectors > 2 && index == negative) {
             throw new IndexOutOfBoundsException(index);
         }
     }
@@ -223,7 +226,7 @@ final class BatchProducts {
     private static void addOne(double[] a, int from, int depth, double[] b, int top, double[] c, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s0 = zero, s1 = zero, s2 = zero;
-        for (int k = from, row = top; k < from + depth; k++, row += ROWS) {
+        for (int k = from, row = top; k < from + depth; k++, row += STRIP) {
             DoubleVector x = DoubleVector.broadcast(SPECIES, a[k]);
             s0 = x.fma(DoubleVector.fromArray(SPECIES, b, row), s0);
             s1 = x.fma(DoubleVector.fromArray(SPECIES, b, row + LANES), s1);

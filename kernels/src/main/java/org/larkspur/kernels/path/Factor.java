@@ -47,22 +47,21 @@ final class Factor {
     /** Writes some rows of the product to the start of {@code out}. The first of them begins a block. */
     void times(double[] values, int firstRow, int rows, double[] out) {
         for (int row = 0; row < rows; row += HEIGHT) {
-            int first = starts[(firstRow + row) / HEIGHT];
+            int start = starts[(firstRow + row) / HEIGHT];
             int end = ends[(firstRow + row) / HEIGHT];
-            int from = (firstRow + row) * ROWS;
-            for (int col = 0; col < ROWS; col += WIDTH) {
-                BatchProducts.setWhole(
-                        strips, from, height * ROWS, first, end, values, first * ROWS + col, out, row * ROWS + col);
-            }
-        }
-    }
-
-    /** Likewise, but adds one block of rows. */
-    void addBlock(double[] values, int row, double[] out) {
-        int first = starts[row / HEIGHT];
-        for (int col = 0; col < ROWS; col += WIDTH) {
-            BatchProducts.addWhole(
-                    strips, row * ROWS, height * ROWS, first, ends[row / HEIGHT], values, first * ROWS + col, out, col);
+            int first = start;
+            do {
+                int from = BatchProducts.indexOf(first, height) + (firstRow + row) * ROWS;
+                int depth = Math.min(end - first, ROWS - first % ROWS);
+                for (int col = 0; col < ROWS; col += WIDTH) {
+                    if (first == start) {
+                        BatchProducts.setWhole(strips, from, depth, values, first * ROWS + col, out, row * ROWS + col);
+                    } else {
+                        BatchProducts.addWhole(strips, from, depth, values, first * ROWS + col, out, row * ROWS + col);
+                    }
+                }
+                first += depth;
+            } while (first < end);
         }
     }
 
@@ -70,12 +69,13 @@ final class Factor {
     double[] times(double[] values, int stride) {
         double[] out = new double[height * stride];
         for (int row = 0; row < height; row += HEIGHT) {
-            int first = starts[row / HEIGHT];
-            int end = ends[row / HEIGHT];
-            for (int col = 0; col < stride; col += WIDTH) {
-                int top = first * stride + col;
-                BatchProducts.setStrided(
-                        strips, row * ROWS, height * ROWS, first, end, values, top, stride, out, row * stride + col);
+            for (int first = 0; first < ends[row / HEIGHT]; first += ROWS) {
+                int from = first * height + row * ROWS;
+                int depth = Math.min(ROWS, ends[row / HEIGHT] - first);
+                for (int col = 0; col < stride; col += WIDTH) {
+                    BatchProducts.addStrided(
+                            strips, from, depth, values, first * stride + col, out, row * stride + col, stride);
+                }
             }
         }
         return out;

@@ -12,19 +12,21 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.kernels.scan.VectorFunctions;
 
 /**
- * A few rows, and their residuals at every point of a path. The design is row-major within strips of {@link #ROWS} places. Whatever has a value for each point
+ * A few rows, and their residuals at every point of a path. The design is row-major within strips of {@link #STRIP} places. Whatever has a value for each point
  * and row is point-major, so that vectors run along the rows and any number of points fills them.
  */
 public final class PathBatch {
     /** Whole register blocks for any length of vector, and few enough that a plain sum over them loses little. */
     public static final int ROWS = 48;
 
-    private static final int SHARED_STRIDE = 528;
+    /** Most designs fit in one, since rows that are cut short are slow to write. It is an odd number of cache lines. */
+    public static final int STRIP = 456;
+
     private static final int SHARED_POINTS = 400;
 
     /** Eighty jobs' own arrays would push each other out of the cache. */
     private static final ThreadLocal<Room> SHARED =
-            ThreadLocal.withInitial(() -> new Room(SHARED_STRIDE, SHARED_POINTS, SHARED_POINTS));
+            ThreadLocal.withInitial(() -> new Room(STRIP, SHARED_POINTS, SHARED_POINTS));
 
     private final PathShape shape;
     private final Points points;
@@ -78,7 +80,7 @@ public final class PathBatch {
     public PathBatch(Points points) {
         this.points = points;
         shape = points.shape;
-        int stride = isBrief(shape) ? 0 : shape.stride();
+        int stride = isBrief(shape) ? 0 : shape.widthOfStrips();
         own = sharesValues(shape)
                 ? new Room(stride, 0, 0)
                 : new Room(stride, shape.rank(), BatchProducts.paddedHeight(shape.count()));
@@ -86,7 +88,7 @@ public final class PathBatch {
 
     public static long bytes(PathShape shape) {
         long values = sharesValues(shape) ? 0 : 2L * shape.count() + shape.rank();
-        return Double.BYTES * ROWS * (values + 24 + (isBrief(shape) ? 0 : shape.stride()));
+        return Double.BYTES * ROWS * (values + 24 + (isBrief(shape) ? 0 : shape.widthOfStrips()));
     }
 
     private static boolean sharesValues(PathShape shape) {
@@ -95,12 +97,12 @@ public final class PathBatch {
 
     /** Whether even a batch that is not full must be used before its thread begins another. */
     public static boolean isBrief(PathShape shape) {
-        return shape.count() <= ROWS && shape.stride() <= SHARED_STRIDE;
+        return shape.count() <= ROWS && shape.width() <= STRIP;
     }
 
-    /** Where a place lies in the design's first row. In each further row it lies {@link #ROWS} cells on. */
+    /** Where a place lies in the design's first row. In each further row it lies {@link #STRIP} cells on. */
     static int indexOf(int place) {
-        return BatchProducts.indexOf(place, ROWS);
+        return place / STRIP * STRIP * ROWS + place % STRIP;
     }
 
     /** Likewise for each vector of some places. */
@@ -113,7 +115,7 @@ public final class PathBatch {
     /** Where so many further rows are to be written, before they are {@link #append}ed. A batch that they fill must be used at once. */
     public double[] design(int coming) {
         if (rows == 0) {
-            boolean shared = isBrief(shape) || (coming == ROWS && shape.stride() <= SHARED_STRIDE);
+            boolean shared = isBrief(shape) || (coming == ROWS && shape.width() <= STRIP);
             design = (shared ? SHARED.get() : own).design;
         }
         return design;
@@ -200,13 +202,13 @@ public final class PathBatch {
     }
 
     public double cell(int row, int place) {
-        return design[indexOf(place) + row * ROWS];
+        return design[indexOf(place) + row * STRIP];
     }
 
     public double[] copyOf(int row) {
         double[] cells = new double[shape.width()];
-        for (int place = 0; place < cells.length; place += ROWS) {
-            System.arraycopy(design, indexOf(place) + row * ROWS, cells, place, Math.min(ROWS, cells.length - place));
+        for (int place = 0; place < cells.length; place += STRIP) {
+            System.arraycopy(design, indexOf(place) + row * STRIP, cells, place, Math.min(STRIP, cells.length - place));
         }
         return cells;
     }

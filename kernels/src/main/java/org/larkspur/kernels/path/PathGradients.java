@@ -1,6 +1,7 @@
 package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.PathBatch.ROWS;
+import static org.larkspur.kernels.path.PathBatch.STRIP;
 
 /**
  * The gradients at every point of a path. The first rows are added in full, and suggest a {@link ResidualSkeleton}. From then on
@@ -31,7 +32,11 @@ public final class PathGradients {
         long rank = shape.mostSkeletonRank();
         return shape.bytesOfGradients()
                 + (rank > 0
-                        ? Double.BYTES * ((rank + ROWS) * (shape.stride() + ROWS) + (long) ROWS * shape.count())
+                        ? Double.BYTES
+                                * ((rank + ROWS) * ROWS
+                                        + (rank + BatchProducts.HEIGHT) * shape.stride()
+                                        + (long) ROWS * shape.widthOfStrips()
+                                        + (long) ROWS * shape.count())
                         : 0);
     }
 
@@ -78,7 +83,7 @@ public final class PathGradients {
         private final ProductSums.Part fitted;
         private final ProductSums.Part inFull;
         private final PointValues coefficients;
-        private final double[] oddDesign = new double[ROWS * shape.stride()];
+        private final double[] oddDesign = new double[ROWS * shape.widthOfStrips()];
         private final double[] oddResiduals = new double[BatchProducts.paddedHeight(shape.count()) * ROWS];
         private int oddRows;
         private long rows;
@@ -107,8 +112,14 @@ public final class PathGradients {
             for (int curve = 0; curve < coefficients.points(); curve++) {
                 fit.coefficients[curve * ROWS + row] = 0;
             }
-            for (int strip = 0; strip < oddDesign.length; strip += ROWS * ROWS) {
-                System.arraycopy(batch.design, strip + row * ROWS, oddDesign, strip + oddRows * ROWS, ROWS);
+            for (int place = 0; place < shape.width(); place += STRIP) {
+                int top = PathBatch.indexOf(place);
+                System.arraycopy(
+                        batch.design,
+                        top + row * STRIP,
+                        oddDesign,
+                        top + oddRows * STRIP,
+                        Math.min(STRIP, shape.width() - place));
             }
             for (int at = 0, end = shape.count() * ROWS; at < end; at += ROWS) {
                 oddResiduals[at + oddRows] = batch.weight[row] * batch.misses[at + row];

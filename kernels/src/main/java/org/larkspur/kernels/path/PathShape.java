@@ -26,7 +26,11 @@ public record PathShape(PathPoints points, PathTerms terms, int[] places, int wi
         return points.basis().cols();
     }
 
-    /** The width in whole strips. */
+    int widthOfStrips() {
+        return Math.ceilDiv(width, PathBatch.STRIP) * PathBatch.STRIP;
+    }
+
+    /** The length of an array that has a number for each place. */
     public int stride() {
         return Math.ceilDiv(width, PathBatch.ROWS) * PathBatch.ROWS;
     }

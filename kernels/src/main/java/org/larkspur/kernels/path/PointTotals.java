@@ -3,6 +3,7 @@ package org.larkspur.kernels.path;
 import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.SPECIES;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
+import static org.larkspur.kernels.path.PathBatch.STRIP;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
@@ -35,7 +36,7 @@ public final class PointTotals {
      */
     public void addDrift(PathBatch batch, int width, double steadyRatio, double[] lengths) {
         for (int row = 0; row < ROWS; row++) {
-            lengths[row] = row < batch.rows ? batch.weight[row] * squares(batch.design, row * ROWS, width) : 0;
+            lengths[row] = row < batch.rows ? batch.weight[row] * squares(batch.design, row * STRIP, width) : 0;
         }
         for (int point = 1; point < rises.length; point++) {
             addDrift(batch.misses, point, -1 / steadyRatio, lengths);

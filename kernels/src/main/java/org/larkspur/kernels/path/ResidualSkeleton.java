@@ -152,13 +152,10 @@ final class ResidualSkeleton {
         void to(double[] misses) {
             for (int first = (rank() - 1) / HEIGHT * HEIGHT; first >= 0; first -= HEIGHT) {
                 int end = Math.min(rank(), first + HEIGHT);
-                for (int curve = first; curve < end; curve++) {
-                    System.arraycopy(misses, nodes[curve] * ROWS, fitted, (curve - first) * ROWS, ROWS);
-                }
-                atNodes.addBlock(coefficients, first, fitted);
+                atNodes.times(coefficients, first, HEIGHT, fitted);
                 for (int curve = end - 1; curve >= first; curve--) {
                     for (int row = 0; row < ROWS; row += 6 * LANES) {
-                        substitute(curve, end, row);
+                        substitute(misses, curve, end, row);
                     }
                 }
             }
@@ -181,17 +178,24 @@ final class ResidualSkeleton {
         }
 
         /** Takes off the curves of its own block, which ends at {@code end}. */
-        private void substitute(int curve, int end, int row) {
+        private void substitute(double[] misses, int curve, int end, int row) {
             double[] all = coefficients;
             double[] heights = curves.values();
             int first = nodes[curve] * rank();
+            int node = nodes[curve] * ROWS + row;
             int from = curve % HEIGHT * ROWS + row;
-            DoubleVector c0 = DoubleVector.fromArray(SPECIES, fitted, from);
-            DoubleVector c1 = DoubleVector.fromArray(SPECIES, fitted, from + LANES);
-            DoubleVector c2 = DoubleVector.fromArray(SPECIES, fitted, from + 2 * LANES);
-            DoubleVector c3 = DoubleVector.fromArray(SPECIES, fitted, from + 3 * LANES);
-            DoubleVector c4 = DoubleVector.fromArray(SPECIES, fitted, from + 4 * LANES);
-            DoubleVector c5 = DoubleVector.fromArray(SPECIES, fitted, from + 5 * LANES);
+            DoubleVector c0 =
+                    DoubleVector.fromArray(SPECIES, fitted, from).add(DoubleVector.fromArray(SPECIES, misses, node));
+            DoubleVector c1 = DoubleVector.fromArray(SPECIES, fitted, from + LANES)
+                    .add(DoubleVector.fromArray(SPECIES, misses, node + LANES));
+            DoubleVector c2 = DoubleVector.fromArray(SPECIES, fitted, from + 2 * LANES)
+                    .add(DoubleVector.fromArray(SPECIES, misses, node + 2 * LANES));
+            DoubleVector c3 = DoubleVector.fromArray(SPECIES, fitted, from + 3 * LANES)
+                    .add(DoubleVector.fromArray(SPECIES, misses, node + 3 * LANES));
+            DoubleVector c4 = DoubleVector.fromArray(SPECIES, fitted, from + 4 * LANES)
+                    .add(DoubleVector.fromArray(SPECIES, misses, node + 4 * LANES));
+            DoubleVector c5 = DoubleVector.fromArray(SPECIES, fitted, from + 5 * LANES)
+                    .add(DoubleVector.fromArray(SPECIES, misses, node + 5 * LANES));
             for (int known = end - 1; known > curve; known--) {
                 DoubleVector height = DoubleVector.broadcast(SPECIES, -heights[first + known]);
                 int at = known * ROWS + row;

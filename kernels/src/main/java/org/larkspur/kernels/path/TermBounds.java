@@ -2,7 +2,7 @@ package org.larkspur.kernels.path;
 
 import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.SPECIES;
-import static org.larkspur.kernels.path.PathBatch.ROWS;
+import static org.larkspur.kernels.path.PathBatch.STRIP;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -111,17 +111,17 @@ public final class TermBounds {
         DoubleVector even = DoubleVector.fromArray(SPECIES, mostSquares, col);
         DoubleVector odd = DoubleVector.zero(SPECIES);
         int row = 0;
-        for (int at = PathBatch.indexOf(col); row < rows - 1; row += 2, at += 2 * ROWS) {
+        for (int at = PathBatch.indexOf(col); row < rows - 1; row += 2, at += 2 * STRIP) {
             DoubleVector first = DoubleVector.fromArray(SPECIES, cells, at)
                     .sub(origin)
                     .mul(DoubleVector.broadcast(SPECIES, most[row]));
-            DoubleVector second = DoubleVector.fromArray(SPECIES, cells, at + ROWS)
+            DoubleVector second = DoubleVector.fromArray(SPECIES, cells, at + STRIP)
                     .sub(origin)
                     .mul(DoubleVector.broadcast(SPECIES, most[row + 1]));
             even = first.fma(first, even);
             odd = second.fma(second, odd);
         }
-        DoubleVector last = DoubleVector.fromArray(SPECIES, cells, (rows - 1) * ROWS + PathBatch.indexOf(col))
+        DoubleVector last = DoubleVector.fromArray(SPECIES, cells, (rows - 1) * STRIP + PathBatch.indexOf(col))
                 .sub(origin)
                 .mul(DoubleVector.broadcast(SPECIES, (rows - row) * most[rows - 1]));
         last.fma(last, even).add(odd).intoArray(mostSquares, col);
@@ -131,7 +131,7 @@ public final class TermBounds {
         DoubleVector origin = DoubleVector.fromArray(SPECIES, origins, col);
         DoubleVector mass = DoubleVector.fromArray(SPECIES, leastMass, col);
         DoubleVector squares = DoubleVector.fromArray(SPECIES, leastSquares, col);
-        for (int row = 0, at = PathBatch.indexOf(col); row < rows; row++, at += ROWS) {
+        for (int row = 0, at = PathBatch.indexOf(col); row < rows; row++, at += STRIP) {
             DoubleVector term = DoubleVector.fromArray(SPECIES, cells, at)
                     .sub(origin)
                     .mul(DoubleVector.broadcast(SPECIES, least[row]));

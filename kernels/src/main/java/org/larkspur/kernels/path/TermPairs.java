@@ -3,6 +3,7 @@ package org.larkspur.kernels.path;
 import static org.larkspur.kernels.path.BatchProducts.LANES;
 import static org.larkspur.kernels.path.BatchProducts.SPECIES;
 import static org.larkspur.kernels.path.PathBatch.ROWS;
+import static org.larkspur.kernels.path.PathBatch.STRIP;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -125,9 +126,9 @@ public final class TermPairs {
         DoubleVector found = DoubleVector.fromArray(SPECIES, pairs, at);
         int top = PathBatch.indexOf(col);
         for (int row = 1; row < batch.rows; row += 2) {
-            DoubleVector first = DoubleVector.fromArray(SPECIES, batch.design, top + (row - 1) * ROWS)
+            DoubleVector first = DoubleVector.fromArray(SPECIES, batch.design, top + (row - 1) * STRIP)
                     .mul(DoubleVector.broadcast(SPECIES, factors[from + row - 1] * weights[row - 1]));
-            DoubleVector second = DoubleVector.fromArray(SPECIES, batch.design, top + row * ROWS)
+            DoubleVector second = DoubleVector.fromArray(SPECIES, batch.design, top + row * STRIP)
                     .mul(DoubleVector.broadcast(SPECIES, factors[from + row] * weights[row]));
             found = found.add(zero.blend(
                     one, first.abs().mul(clearly).lt(first.sub(second).abs())));

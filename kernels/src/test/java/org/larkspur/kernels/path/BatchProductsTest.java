@@ -18,11 +18,11 @@ class BatchProductsTest {
 
     @Test
     void aBasisOfAnyRankGivesThePlainProduct() {
-        int width = 2 * ROWS + BatchProducts.LANES;
+        int width = PathBatch.STRIP + BatchProducts.LANES;
         Matrix design = Cellwise.tabulate(ROWS, width, (_, _) -> random.nextInt(-9, 10));
-        double[] strips = new double[3 * ROWS * ROWS];
+        double[] strips = new double[2 * ROWS * PathBatch.STRIP];
         for (int cell = 0; cell < ROWS * width; cell++) {
-            strips[PathBatch.indexOf(cell % width) + cell / width * ROWS] = design.values()[cell];
+            strips[PathBatch.indexOf(cell % width) + cell / width * PathBatch.STRIP] = design.values()[cell];
         }
         double[] block = new double[BatchProducts.HEIGHT * BatchProducts.WIDTH];
         for (int rank = 1; rank <= 3 * BatchProducts.WIDTH; rank++) {

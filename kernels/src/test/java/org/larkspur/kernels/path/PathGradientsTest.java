@@ -75,7 +75,7 @@ class PathGradientsTest {
         for (int row = 0; row < rows; row++) {
             double[] cells = design.apply(row);
             for (int place = 0; place < shape.width(); place++) {
-                batch.design(1)[PathBatch.indexOf(place) + batch.rows() * PathBatch.ROWS] =
+                batch.design(1)[PathBatch.indexOf(place) + batch.rows() * PathBatch.STRIP] =
                         place < cells.length ? cells[place] : 0;
             }
             batch.append(new double[] {label.applyAsDouble(row)}, new double[] {1}, new double[1], 0, 1);

@@ -182,7 +182,7 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
 
         private void pack(Part part, Tile tile, double[] values, int from, int count) {
             double[] design = batch.design(count);
-            int at = batch.rows() * PathBatch.ROWS;
+            int at = batch.rows() * PathBatch.STRIP;
             if (part.side() instanceof WideSide.Folded(FoldedView view)) {
                 part.packer()
                         .pack(
@@ -193,9 +193,9 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
                                 design,
                                 part.targets(),
                                 at,
-                                PathBatch.ROWS);
+                                PathBatch.STRIP);
             } else {
-                part.packer().pack(values, from, count, design, part.targets(), at, PathBatch.ROWS);
+                part.packer().pack(values, from, count, design, part.targets(), at, PathBatch.STRIP);
             }
         }
 
