@@ -33,6 +33,7 @@ def _loans():
     loans["limit"], loans["trend"] = random.gamma(9, 500, ROWS), random.normal(size=ROWS)
     # The first borrower alone was late three times, has two cards, no limit and no months, and is in arrears on a boat.
     loans.loc[0, ["late", "cards", "limit", "months", "home", "arrears"]] = [3, 2, 0, np.nan, "boat", 500]
+    loans["assets"] = loans.savings.where(loans.index >= 10)
     return loans
 
 
@@ -113,6 +114,8 @@ def test_the_few_rows_that_a_curve_lacks_stay_in_their_bin(client):
         assert len(one) > 8 and sorted(one.event_rate) == sorted(other.event_rate)
     model = LogisticRegression(penalty=None, encoding="woe", client=client)
     assert_matches_statsmodels(model.fit("loans", "bad", ["income / months", "log(limit)", "log(savings)"]), LOANS)
+    with pytest.warns(UserWarning, match="zeros and gaps"):
+        client.woe("loans", "log(assets)", "bad")
     with pytest.raises(errors.TooFewRows, match="negative values"):
         client.woe("loans", "trend ** 2", "bad")
 
@@ -170,6 +173,14 @@ def test_no_argument_moves_the_fill_of_a_few_gaps(client):
     fills += [fill(client, impute="median"), fill(client.without("west"))]
     assert all(one == other for one, other in combinations(fills, 2))
     assert LOANS.months.quantile(0.4) < fills[0] < LOANS.months.quantile(0.6)
+
+
+@pytest.mark.parametrize("force", [{"gram": "scan", "rows": "keep"}, {"gram": "sites"}, {"planner": "naive"}])
+def test_that_fill_is_learned_under_any_plan(cluster, force):
+    args = {"data": "loans", "columns": "months, debt", "where": 'term == "long"'}
+    forced, usual = (cluster.run("library:prepare", args, force=plan) for plan in (force, {}))
+    assert forced.completed, forced.error
+    assert_allclose(forced.outputs["model_encoding"], usual.outputs["model_encoding"], rtol=1e-9)
 
 
 @pytest.mark.parametrize("encoding", ["auto", "woe"])
