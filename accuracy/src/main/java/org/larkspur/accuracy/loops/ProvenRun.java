@@ -65,12 +65,13 @@ final class ProvenRun {
             return apart;
         }
 
+        /** A reply from a point that the guess did not foresee counts too, since it may be printed. */
         double widest(DoublePredicate counted) {
             return run.forks().isEmpty()
                     ? ranges.errors().stream()
                             .mapToDouble(Double::doubleValue)
                             .filter(counted)
-                            .reduce(0, Math::max)
+                            .reduce(bound.stray(), Math::max)
                     : Double.POSITIVE_INFINITY;
         }
     }

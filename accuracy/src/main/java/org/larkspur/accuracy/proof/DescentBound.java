@@ -34,6 +34,8 @@ public final class DescentBound extends LoopErrors {
     private Course points;
     private double radius;
     private double lengthOfNextGap;
+    private double widestGap;
+    private double longestPoint;
 
     /** The last gradient's error beyond what the Hessian makes of its point's error. */
     private double miss;
@@ -79,7 +81,7 @@ public final class DescentBound extends LoopErrors {
     @Override
     double gradientAt(Point point) {
         boolean first = energy == null;
-        gaps = gaps.then(path.gap(point.number(), point.value()), rule.momentum());
+        gaps = gaps.then(gapAt(point), rule.momentum());
         points = points.then(point.value().values(), rule.momentum());
         double reach = path.reach(point.number());
         double rounding = Norms.PLACE * (reach + 2 * gaps.length());
@@ -99,6 +101,18 @@ public final class DescentBound extends LoopErrors {
         double ofReply = ofReply(point, radius, reach);
         miss = ofReply + rule.largestRidge() * apart + BEND * rows.longestRow() * rows.largest() * error * error;
         return MARGIN * (ofReply + rows.largest() / 4 * error);
+    }
+
+    private double[] gapAt(Point point) {
+        double[] gap = path.gap(point.number(), point.value());
+        widestGap = Math.max(widestGap, Norms.of(gap));
+        longestPoint = Math.max(longestPoint, Norms.of(point.value().values()));
+        return gap;
+    }
+
+    /** The furthest that a reply was taken from the point that the script asked for, relative to its longest point. */
+    public double stray() {
+        return widestGap == 0 ? 0 : widestGap / longestPoint;
     }
 
     /** Rounded scales add a fixed multiple of the point to its gap. */
@@ -125,9 +139,7 @@ public final class DescentBound extends LoopErrors {
     @Override
     double lossAt(Point point) {
         double reach = path.reach(point.number());
-        double apart = point.radius()
-                + Norms.of(path.gap(point.number(), point.value()))
-                + (Norms.PLACE + replies.ofScales()) * reach;
+        double apart = point.radius() + Norms.of(gapAt(point)) + (Norms.PLACE + replies.ofScales()) * reach;
         double slope = Norms.of(path.gradient(point.number())) + ofReply(point, apart, reach);
         return MARGIN * replies.ofLoss(point.value().values(), slope, apart, reach, mostScore);
     }

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,19 @@ class ProvenLoopTrapsTest {
         assertRight(script);
     }
 
+    /** A guess takes the first loss for log(2), and so the other arm. No output rests on the point that it misses. */
+    @Test
+    void nothingIsPrintedFromAPointThatTheGuessDidNotForesee() throws InterruptedException {
+        String script =
+                inFull("B = B + 0.5; FIT fit = B; if (mean(LOSS) > 0.55) { B = B / 2; print(mean(LOSS)) }; B = fit");
+
+        assertThat(printedBy(script, Scripts.PREDICTED)).isCloseTo(printedBy(script, Scripts.STEPPED), within(1e-9));
+    }
+
+    private double printedBy(String script, RunOptions options) throws InterruptedException {
+        return Double.parseDouble(scripts.result(script, options).printed().getFirst());
+    }
+
     @Test
     void aLossMayBeginWithALabelFromAnotherDataset() throws InterruptedException {
         String script = "E = read('E'); y = E[, 1];" + FIT
@@ -65,8 +79,12 @@ class ProvenLoopTrapsTest {
                 .isZero();
     }
 
+    private static String inFull(String sketch) {
+        return sketch.replace("FIT", FIT).replace("LOSS", LOSS);
+    }
+
     private void assertRight(String sketch) throws InterruptedException {
-        String script = sketch.replace("FIT", FIT).replace("LOSS", LOSS);
+        String script = inFull(sketch);
         assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, Scripts.PREDICTED)))
                 .isLessThan(1e-10);
     }
