@@ -33,6 +33,7 @@ class SolverLoopTest {
             sum(p * q)                   | (sum((X %*% p) ^ 2) + $reg * sum(p ^ 2))
             r = r - a * q                | y = y - a * (X %*% p); r = t(X) %*% y - $reg * w
             p = r + rr                   | p = -r + rr
+            write(w                      | print(toString(t(w))); write(rbind(w / u, as.matrix(1 - sum(w * u)))
             """)
     void theUsualSpellingsAreKnown(String part, String other) {
         assertThat(found(part, other)).contains(new SolverLoop(Set.of(3, 4, 5, 6, 7, 8, 9), 8));
@@ -42,6 +43,9 @@ class SolverLoopTest {
     @CsvSource(delimiter = '|', textBlock = """
             write(w       | write(w + k
             write(w       | write(w + p
+            write(w       | write(min(w, 3)
+            write(w       | write(softmax(w)
+            write(w       | if (sum(w)) write(w
             k = k + 1     | k = k + 1; if (k == 16) u = w
             k = k + 1     | k = k + 1; write(w, "w" + k)
             $reg * p      | $reg * p ^ 3
@@ -62,6 +66,16 @@ class SolverLoopTest {
             """)
     void nothingElseMayLeaveTheLoopOrSteerIt(String part, String other) {
         assertThat(found(part, other)).isEmpty();
+    }
+
+    @Test
+    void norMayTheCallerOfItsFunctionHideWhereItEnded() {
+        String function = "fit = function() return (Matrix[Double] w) {\n" + PLAIN.replace("write(w, \"w\")", "}");
+
+        assertThat(ConjugateGradient.in(Program.compile(function + "write(fit(), 'w')")))
+                .isPresent();
+        assertThat(ConjugateGradient.in(Program.compile(function + "write(min(fit(), 3), 'w')")))
+                .isEmpty();
     }
 
     @Test

@@ -6,10 +6,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
@@ -50,6 +53,7 @@ class KeptIterateTest {
 
         assertThat(perturbedRunsOf(plain)).isBetween(8, 15);
         assertThat(perturbedRunsOf(SHARE_AT_TURN_16)).isGreaterThanOrEqualTo(32);
+        assertThat(perturbedRunsOf(plain + "w = min(w, 100)\n")).isGreaterThanOrEqualTo(32);
     }
 
     private int perturbedRunsOf(String loop) throws InterruptedException {
@@ -68,6 +72,32 @@ class KeptIterateTest {
             assertThat(check.run(1e-9, 2)).isInstanceOf(AccuracyVerdict.Vouched.class);
         }
         return runs.get();
+    }
+
+    /** A singular system leaves a cell to the way there, and every run may end above the cap. */
+    @Test
+    void aCapOnACellThatTheSystemLeavesOpenGivesTheResultOfSomeOrderOfTheRows() throws InterruptedException {
+        String singular = SHARE_AT_TURN_16
+                .replace("u = b", "A = rbind(cbind(A, 0 * b), matrix(0, 1, 41)); b = rbind(b, as.matrix(1e-20))")
+                .replace("if (k == 16) u = w", "")
+                .replace("sum(u * b) / sum(w * b)", "as.scalar(w[41, 1]) * 1e20");
+        Matrix rows = consortium.pooled(new DatasetName("X"));
+        double[] shares = IntStream.range(0, 8)
+                .mapToObj(turn -> Scripts.table(40, (row, col) -> rows.get((row + 70 * turn) % rows.rows(), col)))
+                .map(reordered -> new Scripts(new MemoryConsortium().atLenders("X", reordered), singular))
+                .mapToDouble(pooled -> pooled.pooled("B = share").get(0, 0))
+                .sorted()
+                .toArray();
+        double cap = shares[1];
+
+        try {
+            assertThat(new Scripts(consortium, singular)
+                            .run("B = min(" + cap + ", share)")
+                            .values())
+                    .containsExactly(cap);
+        } catch (LarkspurException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
+        }
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.larkspur.language.program.LoopTurn.Variable;
  *
  * <p>Then r + A x stays the same whatever the steps are, so all runs whose r vanishes have solved one system. The residual may also
  * be a fixed linear function of x and of other such vectors. Only a small rr or a count may end the loop, and only x may be read
- * after it.
+ * after it, by plain arithmetic.
  */
 public final class ConjugateGradient {
     private final LoopTurn turn;

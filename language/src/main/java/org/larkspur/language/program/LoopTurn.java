@@ -24,10 +24,30 @@ record LoopTurn(List<Variable> variables, List<TurnValue> tests, Set<Integer> li
     private static final int MOST_INSTRUCTIONS = 200;
     private static final int LARGEST_FORMULA = 1000;
 
+    /** They pass on a difference between two runs. A clamp, a test or a function that levels off could hide it from a few. */
+    private static final Set<String> TRANSPARENT = Set.of(
+            "+",
+            "-",
+            "*",
+            "/",
+            "%*%",
+            "unary -",
+            "[",
+            "t",
+            "sum",
+            "mean",
+            "cbind",
+            "rbind",
+            "as.scalar",
+            "as.matrix",
+            "toString",
+            "print",
+            "write");
+
     /** @param leaves whether the script may read it after the loop */
     record Variable(TurnValue before, TurnValue after, boolean leaves) {}
 
-    /** Empty unless the loop is entered at most once, writes no output, and hands on nothing but those variables. */
+    /** Empty unless the loop is entered at most once, writes no output, and hands on nothing but those variables, to plain arithmetic. */
     static Optional<LoopTurn> of(Program program) {
         List<Routine> own = Stream.concat(program.functions().stream(), Stream.of(program.main()))
                 .filter(routine -> routine.lines()[0] != LarkspurException.NO_LINE)
@@ -38,14 +58,27 @@ record LoopTurn(List<Variable> variables, List<TurnValue> tests, Set<Integer> li
         for (Routine routine : own) {
             for (int at = 0; at < routine.code().length; at++) {
                 if (routine.code()[at] instanceof Instruction.Repeat loop && loops++ == 0) {
-                    turn = of(routine, loop.target(), at);
+                    turn = isTransparentAfter(routine, at) ? of(routine, loop.target(), at) : Optional.empty();
                 } else if (routine.code()[at] instanceof Instruction.Invoke call
                         && program.functions().get(call.routine()).lines()[0] != LarkspurException.NO_LINE) {
                     calls += call.forEach() ? 2 : 1;
+                    boolean holdsTheLoop = Arrays.stream(
+                                    program.functions().get(call.routine()).code())
+                            .anyMatch(Instruction.Repeat.class::isInstance);
+                    if (holdsTheLoop && !isTransparentAfter(routine, at)) {
+                        return Optional.empty();
+                    }
                 }
             }
         }
         return loops == 1 && calls <= 1 ? turn : Optional.empty();
+    }
+
+    private static boolean isTransparentAfter(Routine routine, int at) {
+        return Arrays.stream(routine.code(), at + 1, routine.code().length)
+                .allMatch(step -> step instanceof Instruction.Apply apply
+                        ? TRANSPARENT.contains(apply.builtin().name())
+                        : !(step instanceof Instruction.Branch || step instanceof Instruction.Invoke));
     }
 
     private static Optional<LoopTurn> of(Routine routine, int top, int repeat) {
