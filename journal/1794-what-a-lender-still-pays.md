@@ -33,7 +33,9 @@ I expected a fifth from these. Processor nanoseconds for each row and job throug
 | The first form, AVX-512 | 298, 333 | 472, 501 | 537, 655 | 821, 737 | 1,362, 1,093 | 3,066, 3,026; with a momentum of 0.8, 7,087, 5,866 |
 | The first form, AVX2 | 410, 438 | 739, 818 | 889, 1,038 | 1,202, 1,499 | | 5,593, 5,670 |
 
-**Wide passes and high ranks gain, and narrow passes under AVX-512 lose.** The cause of that loss was found only in the first form. It kept the design in strips of 48 columns, which slowed the copy by a third.
+**Wide passes and high ranks gain, and narrow passes under AVX-512 lose.** The first form kept the design in strips of 48 columns, and its copy was a third slower.
+The second copied unchanged columns plainly. That gained a fifth in a small loop, but on a real lender the copy went from 8.6 s to 10.6 s. It is the old loop again, **and the table was not timed again.**
+With that plain copy still in, and with [1791](1791-spend-the-proofs-room.md), the paths of a lender of 144,000 rows took 54 s in place of 63 s, in one run each.
 Runs that were not taken in turn had shown a gain of a third, which was the machine's load.
 
 | Change | By itself |
@@ -42,7 +44,6 @@ Runs that were not taken in turn had shown a gain of a third, which was the mach
 | No check of a skeleton at its own nodes | the rank over 300 of the check, by count |
 | The mixing stores its sums, and does not add them to zeros | 190 ns to 155 |
 | A sigmoid by Padé's approximant | a fifth of the sigmoids |
-| A plain copy of columns that are not shifted or scaled | 15 to 25% of the copy |
 | Scores and residuals in the thread's own arrays | not timed |
 
 **No gain.** Tiles of 128 or 64 rows. Aligned arrays, tried in C. No bounds checks. Copying a strip at a time. Outer products one vector wide, which lose to dot products. Two nested loops in the block, which halved its speed.

@@ -29,9 +29,6 @@ public final class ColumnPacker {
     /** All bits where the panel's cell is read, and none elsewhere. */
     private final long[] read;
 
-    /** The vectors whose every lane is wanted as it is. A plain copy of those takes half the time. */
-    private final BitSet unchanged = new BitSet();
-
     /**
      * @param positions for each column, the panel's column, or a negative number for a constant
      * @param columnScales for each column; for a constant, its value
@@ -48,12 +45,6 @@ public final class ColumnPacker {
             shifts[places[column]] = constant ? -1 : panelShifts[positions[column]];
             scales[places[column]] = columnScales[column];
             read[places[column]] = constant ? 0 : -1;
-        }
-        unchanged.set(0, starts.length);
-        for (int place = 0; place < read.length; place++) {
-            if (read[place] == 0 || shifts[place] != 0 || scales[place] != 1) {
-                unchanged.clear(place / LANES);
-            }
         }
     }
 
@@ -101,41 +92,24 @@ public final class ColumnPacker {
      */
     public void pack(RowPanel panel, int[] rows, int from, int count, double[] out, int[] targets, int at, int stride) {
         for (int first = 0, end; first < starts.length; first = end) {
-            end = endOfRun(first, targets);
-            int top = at + targets[first];
-            if (unchanged.get(first)) {
-                for (int i = 0; i < count; i++) {
-                    panel.copyOut(rows[from + i], starts[first], out, top + i * stride, (end - first) * LANES);
-                }
-            } else {
-                int base = top - first * LANES;
-                for (int i = 0; i < count; i += 2) {
-                    int next = Math.min(i + 1, count - 1);
-                    packTwo(
-                            panel,
-                            rows[from + i],
-                            rows[from + next],
-                            first,
-                            end,
-                            out,
-                            base + i * stride,
-                            base + next * stride);
-                }
+            end = first + 1;
+            while (end < starts.length && targets[end] == targets[end - 1] + LANES) {
+                end++;
+            }
+            int base = at + targets[first] - first * LANES;
+            for (int i = 0; i < count; i += 2) {
+                int next = Math.min(i + 1, count - 1);
+                packTwo(
+                        panel,
+                        rows[from + i],
+                        rows[from + next],
+                        first,
+                        end,
+                        out,
+                        base + i * stride,
+                        base + next * stride);
             }
         }
-    }
-
-    /** A run's vectors are of one kind, and neighbours where they go. Unchanged ones are neighbours in the panel too. */
-    private int endOfRun(int first, int[] targets) {
-        boolean copied = unchanged.get(first);
-        int end = first + 1;
-        while (end < starts.length
-                && unchanged.get(end) == copied
-                && targets[end] == targets[end - 1] + LANES
-                && (!copied || starts[end] == starts[end - 1] + LANES)) {
-            end++;
-        }
-        return end;
     }
 
     /** Likewise from row-major values, for a packer that takes all their columns in order. */

@@ -143,10 +143,6 @@ public final class RowPanel implements AutoCloseable {
         MemorySegment.copy(values, from, cells, CELL, offsetOf(row), cols);
     }
 
-    void copyOut(int row, int firstCol, double[] out, int at, int count) {
-        MemorySegment.copy(cells, CELL, offsetOf(row) + (long) firstCol * Double.BYTES, out, at, count);
-    }
-
     public double get(int row, int col) {
         return cells.get(CELL, offsetOf(row) + (long) col * Double.BYTES);
     }
