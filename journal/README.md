@@ -659,6 +659,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1791](1791-spend-the-proofs-room.md) | Spend the proof's room |
 | [1792](1792-clamps-are-bounded-once.md) | Fills and clamps are bounded once |
 | [1793](1793-derived-tables-on-a-loan-tape.md) | Derived tables on a loan tape |
+| [1794](1794-what-a-lender-still-pays.md) | What a lender still pays |
 | [1805](1805-half-the-work-in-a-run.md) | Half the work in a run |
 | [1806](1806-conjugate-gradient-by-its-text.md) | Conjugate gradient, known by its text |
 | [1807](1807-the-collector-and-the-descents.md) | The collector, and the descents at the centre |
