@@ -50,7 +50,7 @@ final class JobRoutes {
     }
 
     void list(AnalystId analyst, Context http) {
-        int limit = (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
+        int limit = limit(http);
         String cursor = http.queryParam("before");
         JobCursor before = cursor == null
                 ? JobCursor.NEWEST
@@ -146,6 +146,10 @@ final class JobRoutes {
 
     static JobStatus found(Optional<JobStatus> status) {
         return status.orElseThrow(() -> Rejection.notFound("job"));
+    }
+
+    static int limit(Context http) {
+        return (int) number(http, "limit", DEFAULT_LISTED, MAX_LISTED);
     }
 
     static JobId id(Context http) {
