@@ -655,6 +655,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1775](1775-an-auc-without-bins.md) | An AUC without bins |
 | [1776](1776-searches-that-write-only-losses.md) | Searches that write only losses |
 | [1777](1777-a-model-as-sql.md) | A model as SQL |
+| [1778](1778-where-a-validations-time-went.md) | Where a validation's time went |
 | [1790](1790-plain-sums-compensate-each-addition.md) | Plain sums compensate each addition |
 | [1791](1791-spend-the-proofs-room.md) | Spend the proof's room |
 | [1792](1792-clamps-are-bounded-once.md) | Fills and clamps are bounded once |
