@@ -18,7 +18,7 @@ from ..harness.api import Api, Outcome
 from ..harness.cluster import Cluster
 from ..harness.command import ROOT, CommandFailed
 from . import books
-from .descents import random_descent
+from .descents import random_descent, random_textbook_descent
 from .feedback import random_feedback
 from .joins import random_join
 from .loops import random_loop
@@ -35,7 +35,9 @@ FAMILIES = {
     "ties": (random_tie, 50),
     "feedback": (random_feedback, 25),
     "descents": (random_descent, 200),
+    "textbook": (random_textbook_descent, 200),
 }
+DESCENTS = ("descents", "textbook")
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
 # bin/test gives each task a folder of its own.
@@ -137,7 +139,7 @@ def script_of(family: str, seed: int) -> str:
     generator, per_book = FAMILIES[family]
     random = Random(f"plan {seed}")
     plan = f"# force {random.choice(PLANS)}\n" if random.random() < FORCED_SHARE else ""
-    plan = "# force loops=predict\n" if family == "descents" else plan
+    plan = "# force loops=predict\n" if family in DESCENTS else plan
     return plan + generator(seed, books.book(seed // per_book))
 
 
@@ -147,7 +149,7 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
     for at in range(0, len(seeds), per_book * BOOKS_PER_CLUSTER):
         part = seeds[at : at + per_book * BOOKS_PER_CLUSTER]
         used = map(books.book, {seed // per_book for seed in part})
-        tables = ["codes", "labels", *books.FEATURES, *(books.MIXED if family in ("scripts", "joins", "descents") else ())]
+        tables = ["codes", "labels", *books.FEATURES, *(books.MIXED if family in ("scripts", "joins", *DESCENTS) else ())]
         tables += [books.AT_PARTNER + table for table in tables if family == "joins"]
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
             with multiprocessing.get_context("fork").Pool(

@@ -11,6 +11,7 @@ from .books import BINARY, COIN, GRADE, IN_SEGMENT, POSITIVE, RARE, REAL, REGION
 from .draft import Draft, literal
 from .scripts import random_script
 from .ties import random_tie
+from .verdict import SCORED_OUTPUT
 
 Option = TypeVar("Option")
 
@@ -155,6 +156,43 @@ OUTPUTS = (
     "colMeans(X * t(w))",
 )
 
+# The rest is for descents in the manner of textbooks: an intercept apart, clamps, prints, and rows that are held out.
+SCORES = (
+    *["X %*% {w} + {c}"] * 4,
+    "{c} + X %*% {w}",
+    "-(-X %*% {w} - {c})",
+    "rowSums(X * t({w})) + {c}",
+    "2 * (X %*% ({w} / 2) + {c} / 2)",
+    "X %*% {w} + {c} + 0.5",
+    "X %*% {w} - mean(o) + {c}",
+    "X %*% {w} + {c} + log(o)",
+    "X %*% {w} + {c} + 1e6 - 1e6",
+    "X %*% {w} + 1e9 + {c} - 1e9",
+)
+SCORE_CLAMPS = (*["z"] * 8, "max(min(z, 30), -30)", "min(17, max(-17, z))", "-min(-z, 500)", "min(z, 20 * mean(u))")
+CLAMPS = (*["p"] * 4, "min(max(p, 1e-12), 1 - 1e-12)", "max(1e-7, min(1 - 1e-7, p))", "1 - max(1 - p, 1e-15)")
+PRINTS = (
+    *[""] * 4,
+    "print(mean((p > 0.5) == y))",
+    "print(-mean(y * log(p + 1e-12) + (1 - y) * log(1 - p + 1e-12)))",
+    "if (i %% 5 == 0) { print(sd(p)) }",
+    "if (i %% 7 == 0) { print(mean(y * (p > mean(p)))) }",
+)
+# Which rows a last loss is taken of, and how they are weighted.
+HELD_OUT = (
+    *[("", " * (1 - m)")] * 3,
+    ("", " * (o / mean(o))"),
+    ("", " * (o - 1)"),
+    ("y = 1 - y; s = -s", ""),
+    ("X = X * 3 + mean(o)", ""),
+    ("X = X * 40", ""),
+    ("w = w * (abs(w) > 0.01)", " * (1 - m)"),
+    ("w = (w - old) * 1e3", " * (1 - m)"),
+    ("c = c * c", " * (1 - m)"),
+    ("", " * (X %*% w > 0)"),
+    ("", " * (o + c ^ 2)"),
+)
+
 # A choice that holds one of these is mostly stepped or refused. It is drawn less often, so that most loops run ahead.
 SELDOM = (
     *("-F", "F * 1e", "F + 1e", "colMins", "Z[, 1] ^ 2", f"codes[, {RARE}]", "0.05 + 0.9", "X / m", "3000", "+ 30"),
@@ -240,6 +278,44 @@ while (i < {turns} & go == 1) {{
 }}
 z = X %*% w{offset}; {link}
 {writes}
+"""
+
+
+def random_textbook_descent(seed: int, book: Book) -> str:
+    random = Random(f"textbook {seed}")
+    draft = Draft(random, book)
+    weight = _rows(random, draft)
+    by = f" * {weight}" if weight else ""
+    step = random.choice([0.03, 0.1, 0.3, 0.6, 1.5]) / (_steepest(draft, weight) + 1)
+    turns = random.choice([8, 12, 20, 35, 50, 80, 150])
+    residual, score = random.choice(RESIDUALS), _draw(random, SCORES)
+    link = f"z = {random.choice(SCORE_CLAMPS)}; p = {random.choice(PROBABILITIES)}; p = {random.choice(CLAMPS)}"
+    ahead = random.choice([0, 0, 1])
+    outputs = ["w", *random.sample(["c", "rbind(w, as.matrix(c))", "h", _draw(random, OUTPUTS)], random.randrange(2))]
+    recording = f"losses[i, 1] = sum({random.choice(LOSSES)}{by}) / n" * (random.random() < 0.3)
+    outputs += ["losses"] * bool(recording)
+    change, other = random.choice(HELD_OUT) if random.random() < 0.5 else ("", "")
+    scoring = f'write(sum({random.choice(LOSSES)}{other}) / n, "{SCORED_OUTPUT}")' * bool(change or other)
+    writes = "\n".join(f'write(as.matrix({output}), "fit{at}")' for at, output in enumerate(outputs))
+    return f"""\
+{draft.text()}size = 1; step = {literal(step)}; b = {random.choice([0, 0, 0.5, 0.8, 0.9])}
+w = matrix(0, rows=d, cols=1); vel = w; total = w; losses = matrix(0, rows={turns}, cols=1)
+c = {random.choice(["0", "0", "0", "-1", "0.3", "-mean(o)", "-14"])}; drift = 0
+for (i in 1:{turns}) {{
+  old = w; rate = {random.choice(RATES)}
+  at = w{" + b * vel" * ahead}; level = c{" + b * drift" * ahead}
+  z = {score.format(w="at", c="level")}; {link}
+  g = {random.choice(GRADIENTS).format(r=residual, by=by)}{random.choice(["", " + 0.01 * at"])}
+  h = sum({residual}{by}) / n{random.choice(["", "", "", " + 0.01 * level"])}
+  {recording}
+  {random.choice(PRINTS)}
+  vel = b * vel - rate * g; w = w + vel; total = total + w
+  drift = b * drift - rate * h; c = c + drift
+}}
+{change}
+z = {score.format(w="w", c="c")}; {link}
+{writes}
+{scoring}
 """
 
 

@@ -121,6 +121,8 @@ class Interpreter:
         if name == "write":
             self.outputs[args[1]] = np.atleast_2d(args[0]).astype(float)
             return None
+        if name == "print":
+            return None
         return self._functions.call(name, *args, **named)
 
     def _call_defined(self, parameters, results, body, args, named):

@@ -49,6 +49,7 @@ def test_no_script_gets_a_wrong_answer_and_few_are_refused(seeds):
 def test_no_script_on_a_partners_columns_gets_a_wrong_answer(seeds):
     few = seeds[: len(seeds) // SCRIPTS_PER_JOIN]
     assert campaign("joins", few).returned > 0.15 * len(few)
+    assert campaign("textbook", few[: len(few) // 2]).routes[AHEAD] > 0.05 * len(few)
 
 
 def test_a_cohort_of_no_rows_sums_to_zero_across_sites():
