@@ -40,7 +40,7 @@ final class CsvLines<T> implements Batches<T> {
         this.format = format;
         this.prepare = prepare;
         WholeLines texts = new WholeLines(TextFile.withPlainQuotes(text, format), format.between(), pieceCharacters);
-        this.pieces = new ReadAhead<>(texts.map(piece -> parsers.submit(() -> parse(piece))), PIECES_AHEAD);
+        this.pieces = new BatchesAhead<>(texts.map(piece -> parsers.submit(() -> parse(piece))), PIECES_AHEAD);
     }
 
     private Piece<T> parse(String text) {

@@ -9,7 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Reads batches on a thread of its own, before they are asked for. A failure is thrown in its turn, after the batches before it. */
-final class ReadAhead<T> implements Batches<T> {
+final class BatchesAhead<T> implements Batches<T> {
     private final Batches<T> source;
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("read-ahead").daemon().factory());
@@ -18,7 +18,7 @@ final class ReadAhead<T> implements Batches<T> {
     private boolean ended;
 
     /** @param depth how many batches may wait */
-    ReadAhead(Batches<T> source, int depth) {
+    BatchesAhead(Batches<T> source, int depth) {
         this.source = source;
         while (coming.size() < depth) {
             coming.add(thread.submit(this::read));
