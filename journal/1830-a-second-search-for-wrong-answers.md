@@ -36,7 +36,10 @@ The cure is to widen what leaves a loop by its measured drift.
 
 ## What held
 
-The change of variables, the groups of an intercept, the idle clamps and the bound on a held-out loss were derived again. The sigmoid's approximant, the compensated sums, the columns' bounds and the caches of X'X were only read.
-The recognizer of conjugate gradient threw nothing on 23,000 odd loops. FUZZED
+The change of variables, the groups of an intercept, the idle clamps and the bound on a held-out loss were derived again. The sigmoid's approximant, the compensated sums and the caches of X'X were only read.
+The recognizer of conjugate gradient threw nothing on 23,000 odd loops. 220 scripts that fill and clamp wide tables at ties gave no wrong answer on a cluster.
+
+Of 1,000 `textbook` scripts from seed 30000, 338 ran ahead, and none failed or was over 1e-9 from NumPy. Seed 30700 was 2.1e-9 from extended precision, under a bound of 5e-10, and 7e-13 from NumPy.
+It takes `log(1 - p)` at scores beyond 16, so the sites' ranges bound it, and they hold what engines give. The manual had claimed exact arithmetic there too. It no longer does, and the family holds a last loss to its bound from either.
 
 **Slow, and left.** `print(sd(p))` in each of 60 turns runs ahead in 72 round trips, since each deviation is asked early about a made-up mean. A loop that tests its loss before its first gradient is stepped.
