@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.kernels.gram.StripTally;
 import org.larkspur.kernels.gram.TermSummary;
+import org.larkspur.kernels.gram.TermTally;
 
 /**
  * The doubtful cells of one left column. Their terms are tallied a strip at a time, on the rows where that column is off its
@@ -42,16 +43,55 @@ final class CellAudit {
     /** A cell of which there is evidence already needs no rows. */
     void doubt(int rightCol, Suppression suppression) {
         asked.set(rightCol);
-        Optional<TableEvidence.Cell> evidence = known.cell(rightCol, rightPivots[rightCol]);
+        Optional<TableEvidence.Cell> evidence = knownOf(rightCol);
         if (evidence.isEmpty()) {
             doubtfulLanes[rightCol / LANES] |= 1 << (rightCol % LANES);
             doubtful++;
-        } else if (evidence.get()
-                .tally()
-                .filter(all -> !rules.passes(all.tally(), sums.weights().rows()))
-                .isPresent()) {
+        } else if (!showsLawful(evidence.get())) {
             suppression.cellFails(col, rightCol);
         }
+    }
+
+    /** Wider ranges make an audit's bounds coarser. Evidence serves only if it decides its cell under those too, as a fresh audit would. */
+    private Optional<TableEvidence.Cell> knownOf(int other) {
+        return known.cell(other, rightPivots[other]).filter(cell -> showsLawful(cell) || wouldFailAfresh(cell));
+    }
+
+    /** A cap only grows, and the terms that were cut to an earlier one add up to no more than they would now. */
+    private boolean showsLawful(TableEvidence.Cell cell) {
+        return cell.tally()
+                .map(TermTally::tally)
+                .map(all -> passes(all, Math.max(all.cap(), capOf(cell.other())), all.cappedMass()))
+                .orElse(peakOf(cell.other()) <= cell.limit());
+    }
+
+    /** For a cell that is not shown to be lawful: its tally has the present cap, or no cap would help. */
+    private boolean wouldFailAfresh(TableEvidence.Cell cell) {
+        return cell.tally()
+                .map(TermTally::tally)
+                .filter(all -> all.cap() == capOf(cell.other()) || !passes(all, 0, all.mass()))
+                .isPresent();
+    }
+
+    private boolean passes(TermSummary all, double cap, double cappedMass) {
+        return rules.passes(
+                new TermSummary(
+                        all.contributing(),
+                        all.mass(),
+                        all.twoLargest(),
+                        all.second(),
+                        cap,
+                        cappedMass,
+                        all.unequalPairs()),
+                sums.weights().rows());
+    }
+
+    private double capOf(int other) {
+        return TallyRules.capFor(peakOf(other));
+    }
+
+    private double peakOf(int other) {
+        return sums.peak(col, pivot, other, rightPivots[other]);
     }
 
     /** Once no doubt is left, or every row has been added. */
@@ -61,14 +101,14 @@ final class CellAudit {
                 pivot,
                 rightPivots,
                 asked.stream()
-                        .mapToObj(other -> known.cell(other, rightPivots[other]).orElseGet(() -> learntOf(other)))
+                        .mapToObj(other -> knownOf(other).orElseGet(() -> learntOf(other)))
                         .toList());
     }
 
     private TableEvidence.Cell learntOf(int other) {
         return isDoubtful(other)
                 ? new TableEvidence.Cell(other, 0, Optional.of(strips[other / LANES].copyOf(other % LANES)))
-                : new TableEvidence.Cell(other, sums.peak(col, pivot, other, rightPivots[other]), Optional.empty());
+                : new TableEvidence.Cell(other, peakOf(other), Optional.empty());
     }
 
     private boolean isDoubtful(int other) {
@@ -110,9 +150,7 @@ final class CellAudit {
     private StripTally newTally(int strip) {
         return new StripTally(lane -> {
             int other = strip * LANES + lane;
-            return other < sums.cells().cols()
-                    ? TallyRules.capFor(sums.peak(col, pivot, other, rightPivots[other]))
-                    : 0;
+            return other < sums.cells().cols() ? capOf(other) : 0;
         });
     }
 
@@ -121,7 +159,7 @@ final class CellAudit {
             int lane = Integer.numberOfTrailingZeros(lanes);
             int other = strip * LANES + lane;
             TermSummary seen = strips[strip].tally(lane);
-            double peak = sums.peak(col, pivot, other, rightPivots[other]);
+            double peak = peakOf(other);
             double leastMass = Math.abs(sums.about(col, pivot, other, rightPivots[other]));
             if (rules.surelyVaries(seen, rowsSeen) && rules.surelySpread(seen, 2 * peak, peak, leastMass)) {
                 doubtfulLanes[strip] &= ~(1 << lane);

@@ -11,12 +11,11 @@ import java.util.stream.IntStream;
 import org.larkspur.gate.TableEvidence.Cell;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.kernels.gram.StripTally;
-import org.larkspur.kernels.gram.TermSummary;
 import org.larkspur.kernels.gram.TermTally;
 
 /**
  * Makes the evidence on a table's first rows into evidence on all of them, from a look at the rest. A tally takes in the new terms. A
- * limit stands only if no new term exceeds it. Any thread may add rows, in any order.
+ * limit stays as it is, for the audit to hold against the new ranges. Any thread may add rows, in any order.
  */
 public final class EvidenceUpdate implements RowAudit {
     private final MomentSums sums;
@@ -81,9 +80,8 @@ public final class EvidenceUpdate implements RowAudit {
             this.old = old;
             double[] caps = new double[old.rightPivots().length];
             for (int at = 0; at < old.others().length; at++) {
-                caps[old.others()[at]] = old.tallies()[at] == null
-                        ? 0
-                        : old.tallies()[at].tally().cap();
+                caps[old.others()[at]] =
+                        needsTerms(at) ? old.tallies()[at].tally().cap() : 0;
             }
             for (int at = 0; at < old.others().length; at++) {
                 if (needsTerms(at)) {
@@ -94,9 +92,7 @@ public final class EvidenceUpdate implements RowAudit {
         }
 
         private boolean needsTerms(int at) {
-            int other = old.others()[at];
-            return old.tallies()[at] != null
-                    || !(sums.peak(old.col(), old.pivot(), other, old.rightPivots()[other]) <= old.limits()[at]);
+            return old.tallies()[at] != null;
         }
 
         void add(Panel left, Panel right, double[] weights) {
@@ -110,26 +106,18 @@ public final class EvidenceUpdate implements RowAudit {
         TableEvidence.Cells updated() {
             List<Cell> cells = IntStream.range(0, old.others().length)
                     .mapToObj(this::updated)
-                    .flatMap(Optional::stream)
                     .toList();
             return TableEvidence.pack(old.col(), old.pivot(), old.rightPivots(), cells);
         }
 
-        private Optional<Cell> updated(int at) {
+        private Cell updated(int at) {
             int other = old.others()[at];
-            Cell limited = new Cell(other, old.limits()[at], Optional.empty());
             if (!needsTerms(at)) {
-                return Optional.of(limited);
+                return new Cell(other, old.limits()[at], Optional.empty());
             }
             TermTally terms = strips.get(other / LANES).copyOf(other % LANES);
-            if (old.tallies()[at] != null) {
-                terms.merge(old.tallies()[at]);
-                return Optional.of(new Cell(other, 0, Optional.of(terms)));
-            }
-            TermSummary added = terms.tally();
-            return Optional.of(limited)
-                    .filter(_ ->
-                            Double.isFinite(added.mass()) && added.twoLargest() - added.second() <= limited.limit());
+            terms.merge(old.tallies()[at]);
+            return new Cell(other, 0, Optional.of(terms));
         }
     }
 }

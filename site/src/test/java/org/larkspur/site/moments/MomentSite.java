@@ -49,9 +49,17 @@ final class MomentSite implements AutoCloseable {
     }
 
     MomentSite(Path folder, Matrix data, Table table) {
+        this(folder, data, new Snapshot(new DataVersion("v1"), Map.of(LOANS, table)));
+    }
+
+    MomentSite(Path folder, Matrix data, Snapshot snapshot) {
         this.evaluator = new Evaluator(3, 64 << 20, folder);
-        this.data = data;
-        this.snapshot = new Snapshot(new DataVersion("v1"), Map.of(LOANS, table));
+        serve(data, snapshot);
+    }
+
+    void serve(Matrix rows, Snapshot version) {
+        data = rows;
+        snapshot = version;
     }
 
     /** A matrix whose columns are the given functions of the row's number, called row by row. */
@@ -71,8 +79,7 @@ final class MomentSite implements AutoCloseable {
     void growTo(Matrix all) {
         Table table =
                 new Grown(new MemoryTable(LOANS, all), List.of(new Table.Earlier(snapshot.version(), data.rows())));
-        snapshot = new Snapshot(new DataVersion("v" + all.rows()), Map.of(LOANS, table));
-        data = all;
+        serve(all, new Snapshot(new DataVersion("v" + all.rows()), Map.of(LOANS, table)));
     }
 
     private record Grown(Table table, List<Table.Earlier> beginnings) implements Table {
