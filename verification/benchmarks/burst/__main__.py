@@ -84,7 +84,7 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
         print(f"running {len(jobs)} jobs ...", flush=True)
         burst = run_burst(cluster, arrivals, options.kill, options.timeout, options.force)
         print("auditing the boundary logs ...", flush=True)
-        return figures.figures(arrivals, burst, pooled, data, cluster.failed_audits())
+        return figures.figures(arrivals, burst, pooled, cluster.failed_audits())
 
 
 def main() -> int:

@@ -3,10 +3,7 @@
 import math
 from collections import Counter
 
-import numpy as np
-
 from ...harness.api import Outcome
-from ...harness.data import LoanData
 from ...harness.error import TOLERANCE, worst_error
 from .burst import LARGEST_LENDER, Burst
 from .jobs import KINDS
@@ -55,15 +52,13 @@ def of_jobs(arrivals: list[Arrival], outcomes: list[Outcome], answers: list[dict
     }
 
 
-def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, data: LoanData, violations: dict) -> dict:
+def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, violations: dict) -> dict:
     seen = of_jobs(arrivals, burst.outcomes, pooled.answers)
-    # A pass reads the loans and one label, though a site that skips rows or columns reads less.
-    pass_bytes = int(np.count_nonzero(data["lender"] == 1)) * (data["loans"].shape[1] + 1) * 8
     return {
         "ratio": seen["waits"]["all"]["p99"] / pooled.seconds,
         "jobs_per_hour": sum(outcome.completed for outcome in burst.outcomes) / burst.seconds * 3600,
         "pooled": {name: value for name, value in vars(pooled).items() if name != "answers"} | {"valid": pooled.valid},
-        "passes_over_largest_lender": burst.usage.scanned[LARGEST_LENDER] / pass_bytes,
+        "passes_over_largest_lender": burst.usage.passes[LARGEST_LENDER],
         "bytes_read": burst.usage.scanned.total(),
         "cpu_seconds": burst.usage.cpu_by_group(),
         "wan_bytes": {way: burst.usage.wan[way] for way in ("sent", "received")},

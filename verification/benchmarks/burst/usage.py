@@ -9,35 +9,37 @@ from pathlib import Path
 from ...harness.cluster import Cluster
 
 TICKS = os.sysconf("SC_CLK_TCK")
+SITE_METRICS = ("larkspur_site_scanned_bytes_total", "larkspur_site_passes_total")
 
 
 @dataclass(frozen=True)
 class Usage:
     cpu: Counter  # seconds, by node, and for "client" and the whole "machine"
     scanned: Counter  # bytes, by site
+    passes: Counter  # by site
     wan: Counter  # bytes, "sent" and "received" by all the sites
 
     @staticmethod
     def before(cluster: Cluster) -> "Usage":
         """Reads the processor last, so that taking the other readings is not charged."""
-        wan, scanned = _wan(cluster), _scanned(cluster)
-        return Usage(_cpu(cluster), scanned, wan)
+        wan, scanned = _wan(cluster), _scanned(cluster, cluster.sites)
+        return Usage(_cpu(cluster), *scanned, wan)
 
     @staticmethod
     def after(cluster: Cluster) -> "Usage":
-        return Usage(_cpu(cluster), _scanned(cluster), _wan(cluster))
+        return Usage(_cpu(cluster), *_scanned(cluster, cluster.sites), _wan(cluster))
 
     @staticmethod
     def of_node(cluster: Cluster, node: str) -> "Usage":
         """The counters that killing this node would reset."""
-        scanned = {node: cluster.metric(node, "larkspur_site_scanned_bytes_total")} if node in cluster.sites else {}
-        return Usage(Counter({node: _process_seconds(cluster.nodes[node]["pid"])}), Counter(scanned), Counter())
+        scanned = _scanned(cluster, [node] if node in cluster.sites else [])
+        return Usage(Counter({node: _process_seconds(cluster.nodes[node]["pid"])}), *scanned, Counter())
 
     def __add__(self, other: "Usage") -> "Usage":
-        return Usage(self.cpu + other.cpu, self.scanned + other.scanned, self.wan + other.wan)
+        return Usage(self.cpu + other.cpu, self.scanned + other.scanned, self.passes + other.passes, self.wan + other.wan)
 
     def __sub__(self, other: "Usage") -> "Usage":
-        return Usage(self.cpu - other.cpu, self.scanned - other.scanned, self.wan - other.wan)
+        return Usage(self.cpu - other.cpu, self.scanned - other.scanned, self.passes - other.passes, self.wan - other.wan)
 
     def cpu_by_group(self) -> dict[str, float]:
         """`other` is the link shaper, the kernel's own work, and whatever else ran on the machine."""
@@ -69,8 +71,9 @@ def _process_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / TICKS
 
 
-def _scanned(cluster: Cluster) -> Counter:
-    return Counter({site: cluster.metric(site, "larkspur_site_scanned_bytes_total") for site in cluster.sites})
+def _scanned(cluster: Cluster, sites: list[str]) -> tuple[Counter, Counter]:
+    scanned, passes = (Counter({site: cluster.metric(site, name) for site in sites}) for name in SITE_METRICS)
+    return scanned, passes
 
 
 def _wan(cluster: Cluster) -> Counter:

@@ -117,12 +117,13 @@ def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_on
     pooled = pooled_batch(book, [arrival.job for arrival in arrivals], reuse=False)
     burst = run_burst(consortium, arrivals, kill=None, timeout=1200)
 
-    result = figures.figures(arrivals, burst, pooled, book, consortium.failed_audits())
+    result = figures.figures(arrivals, burst, pooled, consortium.failed_audits())
     assert figures.is_clean(result), "\n".join(figures.troubles(result))
+    assert 1 <= result["passes_over_largest_lender"] <= consortium.metric("lender-01", "larkspur_site_passes_total")
     assert len("\n".join(figures.summary(result))) < 2000
 
     nudged = [{name: value * (1 + 1e-8) for name, value in pooled.answers[0].items()}, *pooled.answers[1:]]
-    assert figures.figures(arrivals, burst, replace(pooled, answers=nudged), book, {})["wrong_answers"] == 1
+    assert figures.figures(arrivals, burst, replace(pooled, answers=nudged), {})["wrong_answers"] == 1
 
 
 def test_a_running_consortium_agrees_with_a_reference_from_two_machines(tmp_path, request, consortium, seed):
