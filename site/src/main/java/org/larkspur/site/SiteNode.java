@@ -82,8 +82,7 @@ public record SiteNode(
             log.close();
             throw e;
         }
-        StoreMigration.run(settings, config.sourceDir());
-        SiteStore store = SiteStore.open(settings, config.sourceDir());
+        SiteStore store = StoreMigration.open(settings, config.sourceDir());
         Files.deleteIfExists(confirmation);
         Evaluator evaluator =
                 new Evaluator(config.affordableScanThreads(), rowMemory(config), own -> workers.join(store, own));

@@ -33,6 +33,11 @@ record OldTable(Path cells, Path fingerprints, Schema schema, long rows, boolean
         }
     }
 
+    /** Only for its columns and the number of its rows. */
+    static Optional<OldTable> withoutKeys(Path cells) {
+        return at(cells, cells);
+    }
+
     /** The digests, statistics and checksums are passed over, since writing the table gives them anew. */
     private static OldTable decode(DataInputStream footer, Path cells, Path fingerprints) throws IOException {
         footer.readUTF();

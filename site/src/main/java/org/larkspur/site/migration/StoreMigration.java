@@ -2,11 +2,16 @@ package org.larkspur.site.migration;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.SegmentId;
+import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
+import org.larkspur.site.store.UnlistedTable;
 import org.larkspur.site.store.VersionArchive;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,30 @@ public final class StoreMigration {
     }
 
     private StoreMigration() {}
+
+    /** Brings the store up to date, and opens it. */
+    public static SiteStore open(StoreSettings settings, Path sourceDir) throws IOException {
+        run(settings, sourceDir);
+        return SiteStore.open(settings, sourceDir, unlistedTables(settings));
+    }
+
+    /** Without a list of versions nothing can be migrated, but the old tables still tell how many rows the site had. */
+    private static List<UnlistedTable> unlistedTables(StoreSettings settings) throws IOException {
+        Path folder = settings.folder().resolve("tables");
+        List<UnlistedTable> tables = new ArrayList<>();
+        if (!SiteStore.hasPublished(settings.archiveFolder()) && Files.isDirectory(folder)) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.table")) {
+                for (Path file : files) {
+                    SegmentId name = new SegmentId(file.getFileName().toString().replace(".table", ""));
+                    RowMajorTable.at(file)
+                            .ifPresent(old -> tables.add(UnlistedTable.inOneFile(name, old.rows(), old.columns())));
+                    OldTable.withoutKeys(file)
+                            .ifPresent(old -> tables.add(UnlistedTable.inOneFile(name, old.rows(), old.columns())));
+                }
+            }
+        }
+        return tables;
+    }
 
     /** Does nothing to a store that is new, or up to date. */
     public static void run(StoreSettings settings, Path sourceDir) throws IOException {

@@ -43,4 +43,3 @@ record Segment(SegmentId id, long rows, long firstKey, long lastKey, BigInteger 
         return id.hex() + " " + rows + " " + firstKey + " " + lastKey + " " + keySum + " " + fingerprintSum + "\n";
     }
 }
-// IMP

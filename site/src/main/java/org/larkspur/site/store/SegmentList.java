@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,11 @@ record SegmentList(List<Segment> segments) {
 
     SegmentList {
         segments = List.copyOf(segments);
+    }
+
+    /** Of a table whose cells will not be read, so that nothing need be known of its keys. */
+    static SegmentList ofOneFile(SegmentId name, long rows, int fingerprintSum) {
+        return new SegmentList(List.of(new Segment(name, rows, 0, 0, BigInteger.ZERO, fingerprintSum)));
     }
 
     /** Empty if the file is lost, unreadable or damaged. */

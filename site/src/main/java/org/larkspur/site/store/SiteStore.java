@@ -54,22 +54,29 @@ public final class SiteStore implements AutoCloseable {
      * folder. Later the folder is read only for a table of which both copies are lost, and must give the very same rows.
      */
     public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
-        return open(settings, importer -> importer.first(firstVersion), Optional.of(firstVersion));
+        return open(settings, firstVersion, List.of());
+    }
+
+    /** @param unlisted tables of other formats. A first version is checked against them, as against the store's own */
+    public static SiteStore open(StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted)
+            throws IOException {
+        return open(settings, importer -> importer.first(firstVersion), Optional.of(firstVersion), unlisted);
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
-        return open(settings, importer -> importer.fromMemory(firstVersion), Optional.empty());
+        return open(settings, importer -> importer.fromMemory(firstVersion), Optional.empty(), List.of());
     }
 
-    private static SiteStore open(StoreSettings settings, Delivery firstVersion, Optional<Path> spares)
+    private static SiteStore open(
+            StoreSettings settings, Delivery firstVersion, Optional<Path> spares, List<UnlistedTable> unlisted)
             throws IOException {
         SiteStore store = new SiteStore(settings);
         try {
             List<Publication> recorded = store.archive.publications();
             if (recorded.isEmpty()) {
                 store.archive.requireUnused();
-                store.publishFirst(firstVersion);
+                store.publishFirst(firstVersion, unlisted);
             } else {
                 store.recorder.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
             }
@@ -256,8 +263,8 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private void publishFirst(Delivery delivery) throws IOException {
-        UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive);
+    private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
+        UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
         publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
     }

@@ -46,26 +46,54 @@ record TableAppender(
                         .in(file.getValue());
             }
         }
-        List<Part> parts = new ArrayList<>();
+        List<Addition> additions = new ArrayList<>();
         for (Part added : importer.first(folder)) {
             try {
-                parts.add(append(served.part(added.dataset()).orElseThrow(), added));
+                additions.add(checked(served.part(added.dataset()).orElseThrow(), added));
             } catch (ImportException e) {
                 throw e.in(files.get(added.dataset()));
             }
         }
+        List<Part> parts = new ArrayList<>();
+        for (Addition addition : additions) {
+            parts.add(addition.isRepeatedAmong(additions) ? addition.served() : append(addition));
+        }
         return parts;
     }
 
-    private Part append(Part served, Part added) throws IOException {
+    /** @param seen whether the dataset has had these very rows added before */
+    private record Addition(Part served, Part added, SegmentedTable old, SegmentedTable fresh, boolean seen) {
+        /**
+         * Datasets without keys are joined by position, and two months may have the same labels. So rows that were seen are new
+         * after all, if only with them the dataset is as long as another that comes with as many.
+         */
+        boolean isRepeatedAmong(List<Addition> folder) {
+            return seen && (old.hasKeys() || folder.stream().noneMatch(this::lagsBehind));
+        }
+
+        private boolean lagsBehind(Addition other) {
+            return !other.old.hasKeys()
+                    && other.fresh.rows() == fresh.rows()
+                    && other.old.rows() == old.rows() + (other.seen ? fresh.rows() : 0);
+        }
+    }
+
+    private Addition checked(Part served, Part added) throws IOException {
         SegmentedTable old = directory.table(served.table());
         SegmentedTable fresh = directory.table(added.table());
         requireKeysAlike(old, fresh);
         requireColumnsAlike(old.schema(), fresh.schema());
-        Map<String, String> currencies = currenciesOf(served, added);
-        if (old.hasKeys() ? holdsAlready(old, fresh, served.dataset()) : wasAppended(old, fresh, served.dataset())) {
-            return served;
-        }
+        return new Addition(
+                served,
+                new Part(added.dataset(), added.table(), added.schema(), currenciesOf(served, added)),
+                old,
+                fresh,
+                old.hasKeys() ? holdsAlready(old, fresh, served.dataset()) : wasAppended(old, fresh, served.dataset()));
+    }
+
+    private Part append(Addition addition) throws IOException {
+        SegmentedTable old = addition.old();
+        SegmentedTable fresh = addition.fresh();
         List<Segment> segments = old.list().segments();
         long firstKey = old.hasKeys() ? fresh.list().segments().getFirst().firstKey() : Long.MAX_VALUE;
         int kept = (int) segments.stream()
@@ -80,7 +108,8 @@ record TableAppender(
         SegmentList shared = new SegmentList(segments.subList(0, kept));
         TableId table = TableWriter.extend(shared, rest, draft, keySecret);
         importer.install(draft, table, shared);
-        return new Part(served.dataset(), table, added.schema(), currencies);
+        Part added = addition.added();
+        return new Part(added.dataset(), table, added.schema(), added.currencies());
     }
 
     private static void requireKeysAlike(SegmentedTable old, SegmentedTable fresh) throws ImportException {

@@ -67,14 +67,20 @@ final class TableImporter {
         return parts;
     }
 
-    /** Installs the part's table, if the folder has a file that gives it to the bit. */
-    void salvage(Path folder, Part part) throws IOException {
+    /** Installs the part's table, if the folder has a file that gives it to the bit, or else those of the wanted segments that it gives. */
+    void salvage(Path folder, Part part, SegmentList wanted) throws IOException {
         Optional<Path> file = SourceFiles.find(folder, part.dataset());
         if (file.isPresent()) {
             SchemaFile recorded = SchemaFile.read(archive.schema(part.schema()), SchemaFile.NONE);
             Origin origin = originOf(part.dataset(), file.get(), recorded);
-            if (draft(List.of(origin)).getFirst().table().equals(part.table())) {
-                install(origin.draft(), part.table(), SegmentList.EMPTY);
+            TableId table = draft(List.of(origin)).getFirst().table();
+            if (table.equals(part.table())) {
+                install(origin.draft(), table, SegmentList.EMPTY);
+            } else {
+                List<Segment> given = origin.draft().listOf(table).segments();
+                install(
+                        origin.draft(),
+                        given.stream().filter(wanted.segments()::contains).toList());
             }
         }
     }

@@ -107,7 +107,7 @@ final class TableRestorer {
             boolean lost = !restores(part);
             if (lost) {
                 if (spares.isPresent()) {
-                    importer.salvage(spares.get(), part);
+                    importer.salvage(spares.get(), part, listOf(part.table()).orElse(SegmentList.EMPTY));
                 }
                 if (!restores(part)) {
                     throw noSoundCopy(part.dataset());

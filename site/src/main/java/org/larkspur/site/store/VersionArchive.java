@@ -1,7 +1,6 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -262,7 +261,7 @@ public final class VersionArchive {
 
     /** Lists a table of which nothing is left but one file of fingerprints, so that rule 7 can compare with it. */
     public TableId keepListOfFingerprints(SegmentId name, long rows, int checksum) throws IOException {
-        SegmentList list = new SegmentList(List.of(new Segment(name, rows, 0, 0, BigInteger.ZERO, checksum)));
+        SegmentList list = SegmentList.ofOneFile(name, rows, checksum);
         keep(list);
         return list.id();
     }

@@ -234,6 +234,46 @@ class StoreMigrationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void withoutItsMarksAnOldStoreStillTellsOfRowsThatAnExportLacks(int format) throws IOException {
+        unpack(format);
+        delete("marks/.*");
+        List<Path> tables = files("state/tables/.*");
+        Path loans = root.resolve("source/loans.csv");
+        List<String> lines = Files.readAllLines(loans);
+        delete("source/.*");
+        Files.write(loans, lines.subList(0, 101));
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(this::open).hasMessageContaining("'loans' 100 rows, but the site last had");
+            assertThat(files("state/tables/.*")).hasSameElementsAs(tables);
+        }
+
+        Files.write(loans, lines);
+        open().close();
+        assertThat(files("state/tables/.*")).doesNotContainAnyElementsOf(tables);
+    }
+
+    /** A kill while a table is written leaves its draft, and may have moved a segment's fingerprints but not its cells. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aMigrationThatWasStoppedWithinATableGoesOn(int format) throws IOException {
+        unpack(format);
+        List<Path> old = files("marks/.*");
+        stopAt(".publications.json.draft");
+        for (Path written : files("marks/archive/.*\\.(table|segments|migrated)")) {
+            if (!old.contains(written)) {
+                Files.delete(written);
+            }
+        }
+        Path draft = Files.createDirectory(root.resolve("marks/archive/draft"));
+        for (String name : List.of("open.rows", "open.table", "list", "runs")) {
+            Files.writeString(draft.resolve(name), "half written");
+        }
+
+        assertServesBothVersions();
+    }
+
     @Test
     void aStoreOfALaterReleaseIsNotTouched() throws IOException {
         unpack(3);
@@ -277,8 +317,7 @@ class StoreMigrationTest {
                 new Secret(root.resolve("own.key")),
                 () -> 50,
                 Duration.ofHours(1));
-        StoreMigration.run(settings, root.resolve("source"));
-        return SiteStore.open(settings, root.resolve("source"));
+        return StoreMigration.open(settings, root.resolve("source"));
     }
 
     private List<DataVersion> versions() throws IOException {

@@ -78,6 +78,24 @@ class AppendTest {
         }
     }
 
+    @Test
+    void theFirstExportStillGivesASharedSegmentThatBothDisksHaveLost() throws IOException {
+        Path first = book(LongStream.range(0, 4200));
+        try (SiteStore store = open(first)) {
+            store.append(book(LongStream.range(4200, 4300)));
+        }
+        VersionArchive archive = new VersionArchive(disks.marks());
+        Path shared = archive.copyOf(
+                Disks.firstSegment(archive, archive.history().getFirst()).id());
+        Files.delete(shared);
+        Files.delete(disks.state().resolve("tables").resolve(shared.getFileName()));
+
+        try (SiteStore store = open(first)) {
+            Book.assertHolds(store.current(), LongStream.range(0, 4300));
+            assertThat(shared).exists();
+        }
+    }
+
     /** The current table's files, on both disks. */
     private Map<Path, Optional<FileStamp>> segments() throws IOException {
         VersionArchive archive = new VersionArchive(disks.marks());
@@ -113,6 +131,32 @@ class AppendTest {
             assertRefused(store, csv("key,a,b", 0, 60, "%d,1,1"), "it has a column 'key', unlike");
             assertRefused(store, csv("a,b", 0, 40, "3,%d"), "TOO_FEW_ROWS");
         }
+    }
+
+    /** Two months without a default have the very same labels. */
+    @Test
+    void rowsWithoutKeysStayLinedUpWithThoseThatCameWithThem() throws IOException {
+        try (SiteStore store = open(withLabels(csv("a,b", 0, 100, "1,%d"), 100))) {
+            store.append(withLabels(csv("a,b", 100, 160, "1,%d"), 60));
+            Path february = withLabels(csv("a,b", 160, 220, "1,%d"), 60);
+            DataVersion grown = store.append(february).version();
+            assertThat(store.current().tables().values())
+                    .extracting(Table::rows)
+                    .containsExactly(220L, 220L);
+            assertThat(store.append(february).version()).isEqualTo(grown);
+
+            Path labelsForgotten = csv("a,b", 220, 280, "1,%d");
+            store.append(labelsForgotten);
+            store.append(withLabels(labelsForgotten, 60));
+            assertThat(store.current().tables().values())
+                    .extracting(Table::rows)
+                    .containsExactly(280L, 280L);
+        }
+    }
+
+    private static Path withLabels(Path folder, int rows) throws IOException {
+        Files.writeString(folder.resolve("labels.csv"), "bad\n" + "0\n".repeat(rows));
+        return folder;
     }
 
     @Test

@@ -81,6 +81,23 @@ class DroppedRowsTest {
     }
 
     @Test
+    void aVersionThatIsKeptForRepeatsDoesNotVouchForTheFirstExport() throws IOException {
+        try (SiteStore store = open(loans("key,a", 0, 800, "1"))) {
+            store.keepOldVersions(2);
+            store.append(loans("key,a", 800, 1000, "1"));
+            store.upkeep(0);
+        }
+        OrphanedFiles.delete(new Disks(root).marks(), Set.of());
+
+        assertThatThrownBy(() -> open(loans("key,a", 0, 800, "1")))
+                .hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
+        Path sample = Files.copy(root.resolve("export/loans.csv"), root.resolve("export/sample.csv"));
+        try (SiteStore store = open(loans("key,a", 0, 1000, "1"))) {
+            assertThat(store.current().tables()).as("with %s", sample).hasSize(2);
+        }
+    }
+
+    @Test
     void aTableThatAKilledStartLeftDoesNotVouchForItsOwnExport() throws IOException {
         Disks disks = new Disks(root);
         open(loans("key,a", 0, 1000, "1")).close();
