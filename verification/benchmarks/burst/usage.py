@@ -36,10 +36,14 @@ class Usage:
         return Usage(Counter({node: _process_seconds(cluster.nodes[node]["pid"])}), *scanned, Counter())
 
     def __add__(self, other: "Usage") -> "Usage":
-        return Usage(self.cpu + other.cpu, self.scanned + other.scanned, self.passes + other.passes, self.wan + other.wan)
+        return Usage(
+            self.cpu + other.cpu, self.scanned + other.scanned, self.passes + other.passes, self.wan + other.wan
+        )
 
     def __sub__(self, other: "Usage") -> "Usage":
-        return Usage(self.cpu - other.cpu, self.scanned - other.scanned, self.passes - other.passes, self.wan - other.wan)
+        return Usage(
+            self.cpu - other.cpu, self.scanned - other.scanned, self.passes - other.passes, self.wan - other.wan
+        )
 
     def cpu_by_group(self) -> dict[str, float]:
         """`other` is the link shaper, the kernel's own work, and whatever else ran on the machine."""
