@@ -1,6 +1,6 @@
 # Ways to lose rows among segments
 
-Each was found by reading the store, and has a test now.
+All but the last were found by reading the store.
 
 **Labels that repeat last month's.** Rows without keys counted as appended already if the dataset had once grown by exactly them. Each file was judged alone, so sixty new loans were added and their sixty zeros were not.
 
@@ -17,5 +17,7 @@ Each was found by reading the store, and has a test now.
 - It did not see tables of formats 1 to 4, which cannot be migrated without the list. The migration now hands it their columns and lengths, and a refused start leaves their files alone.
 
 **One segment lost on both disks** needed an export of the whole dataset as served, though the first export often still holds that segment. It is now taken from there.
+
+**An erased borrower's key stayed** in two old lists of segments, on a real cluster, since it had begun a segment. The manual's command now deletes the lists of versions that are gone.
 
 **A wrong guess.** A segment's name does not say whether it has keys, so a table with the keys 0, 1, 2 seemed to share segments with one that has none. But rows without keys are numbered from the least 64-bit integer.

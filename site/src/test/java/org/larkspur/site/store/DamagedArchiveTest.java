@@ -87,11 +87,14 @@ class DamagedArchiveTest {
             store.publish(disks.csv("next", "loans", 2));
             store.upkeep(0);
         }
+        String listed = Files.readString(disks.marks().resolve(VersionArchive.INDEX));
         for (Path file : disks.files(retired.getParent())) {
-            if (file.toString().endsWith(".rows")) {
+            String name = file.getFileName().toString();
+            if (name.endsWith(".rows")) {
                 Files.delete(file);
-            } else if (file.toString().endsWith(".segments")) {
+            } else if (name.endsWith(".segments") && !listed.contains(name.replace(".segments", ""))) {
                 Files.createFile(Path.of(file + ".lost"));
+                Files.delete(file);
             }
         }
         try (SiteStore store = open()) {
