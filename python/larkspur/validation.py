@@ -23,7 +23,8 @@ if TYPE_CHECKING:
 class Validation:
     """The pooled rows' own AUC and KS lie within `auc_bounds` and `ks_bounds`, and within `resolution` of these.
 
-    The tables, `log_loss` and `brier` are exact. The last two are NaN unless the score is a probability.
+    `log_loss` and `brier` are exact, and NaN unless the score is a probability. The tables are exact too, but are
+    blurred by a few rows where a site admits only approved scripts.
     `auc_std_error` is DeLong's, and says how far the AUC of another sample of borrowers may be from this one.
     """
 
@@ -63,7 +64,7 @@ class Validation:
 
 @dataclass(frozen=True)
 class RegressionValidation:
-    """All exact. A measure that some site would refuse is NaN."""
+    """Exact, but `mae` may be blurred. A measure that some site would refuse is NaN."""
 
     rows: int
     r2: float
