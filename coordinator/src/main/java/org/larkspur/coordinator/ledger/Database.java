@@ -21,6 +21,7 @@ import org.larkspur.protocol.disk.Durable;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 import org.sqlite.SQLiteJDBCLoader;
 import org.sqlite.SQLiteOpenMode;
 
@@ -154,6 +155,7 @@ final class Database implements Closeable {
         String message = file + ": " + e.getMessage();
         boolean damaged = code == SQLiteErrorCode.SQLITE_CORRUPT.code
                 || code == SQLiteErrorCode.SQLITE_NOTADB.code
+                || (e instanceof SQLiteException own && own.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_SHORT_READ)
                 || code == SQLiteErrorCode.SQLITE_CONSTRAINT.code
                 || (code == SQLiteErrorCode.SQLITE_ERROR.code
                         && Stream.of("no such ", "no column named", "unsupported file format")

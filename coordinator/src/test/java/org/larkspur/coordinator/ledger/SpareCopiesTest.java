@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +83,25 @@ class SpareCopiesTest {
 
         node.ada().assertDrawn(early, 1, 10);
         node.ada().assertDrawn(late, 2, 10);
+    }
+
+    /** With a write-ahead log SQLite does not notice the length, until it reads a long value. */
+    @Test
+    void aDatabaseThatIsCutShortAfterAKillIsMadeAgain(@TempDir Path killed) throws IOException {
+        String id = node.ada().complete(1, 10);
+        CatchUpTest.cutTheLog(cluster, node);
+        node.stop();
+        Path wal = Path.of(ledger.database() + "-wal");
+        try (Database database = Database.toWrite(ledger.database())) {
+            database.script("PRAGMA user_version = 0");
+            Files.copy(wal, killed.resolve("wal"));
+        }
+        Files.copy(killed.resolve("wal"), wal);
+        Files.write(ledger.database(), Arrays.copyOf(Files.readAllBytes(ledger.database()), 1 << 20));
+
+        restart();
+
+        node.ada().assertDrawn(id, 1, 10);
     }
 
     @ParameterizedTest
