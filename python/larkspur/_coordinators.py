@@ -40,7 +40,10 @@ def trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
     """The authority's certificates, except those on the revocation list that may lie beside its own."""
     trust = ssl.create_default_context(cafile=ca)
     if ca and (revoked := Path(ca).with_name("revoked.pem")).exists():
+        trusted = trust.cert_store_stats()["x509"]
         trust.load_verify_locations(revoked)
+        if trust.cert_store_stats()["x509"] != trusted:  # OpenSSL would take it for another authority.
+            raise ssl.SSLError(f"{revoked} holds a certificate, where only a revocation list belongs")
         trust.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     return trust
 

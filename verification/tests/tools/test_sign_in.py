@@ -98,3 +98,12 @@ def test_the_command_and_python_share_a_sign_in_and_renew_it_until_it_ends(saved
     assert "larkspur login" in command("jobs", check=False).stderr
     with pytest.raises(errors.Unauthorized):
         larkspur.connect().run("print(1)")
+
+
+def test_a_revocation_list_cannot_make_python_trust_another_authority(tmp_path):
+    for name in "ours", "theirs":
+        command("authority", "create", tmp_path / name)
+    (tmp_path / "theirs/ca.pem").rename(tmp_path / "ours/revoked.pem")
+
+    with pytest.raises(OSError, match="holds a certificate"):
+        larkspur.connect(api="https://127.0.0.1:1", ca=tmp_path / "ours/ca.pem", token="any")

@@ -21,6 +21,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.text.ParseException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,17 +61,26 @@ final class IdTokens {
      * @throws Rejection if its bearer is not admitted, or the provider's keys cannot be had
      */
     Optional<AnalystId> ownerOf(String token) {
+        SignedJWT signed;
+        JWTClaimsSet unverified;
         try {
-            SignedJWT signed = SignedJWT.parse(token);
-            JWTClaimsSet unverified = signed.getJWTClaimsSet();
-            return verifiers.stream()
-                    .filter(each -> each.provider.issuer().toString().equals(unverified.getIssuer())
-                            && unverified.getAudience().contains(each.provider.clientId()))
-                    .findFirst()
-                    .flatMap(verifier -> verifier.ownerOf(signed));
-        } catch (ParseException _) {
+            signed = SignedJWT.parse(token);
+            unverified = signed.getJWTClaimsSet();
+        } catch (ParseException | RuntimeException _) {
+            // Nimbus lets some garbled tokens end in a NullPointerException.
             return Optional.empty();
         }
+        return verifiers.stream()
+                .filter(each -> each.isMeantBy(unverified) && hasBegun(unverified))
+                .findFirst()
+                .flatMap(verifier -> verifier.ownerOf(signed));
+    }
+
+    /** Nimbus's validator checks the other times, with the same allowance for clocks. */
+    private static boolean hasBegun(JWTClaimsSet claims) {
+        Instant latest = Instant.now().plusSeconds(IDTokenValidator.DEFAULT_MAX_CLOCK_SKEW);
+        return claims.getNotBeforeTime() == null
+                || claims.getNotBeforeTime().toInstant().isBefore(latest);
     }
 
     private static final class Verifier {
@@ -80,6 +90,14 @@ final class IdTokens {
 
         Verifier(OpenIdProvider provider) {
             this.provider = provider;
+        }
+
+        /** A token that was given to another application may list Larkspur in its audience too. {@code azp} then tells. */
+        boolean isMeantBy(JWTClaimsSet claims) {
+            Object givenTo = claims.getClaim("azp");
+            return provider.issuer().toString().equals(claims.getIssuer())
+                    && claims.getAudience().contains(provider.clientId())
+                    && (givenTo == null || givenTo.equals(provider.clientId()));
         }
 
         Optional<AnalystId> ownerOf(SignedJWT token) {

@@ -7,10 +7,12 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -80,6 +82,55 @@ class TokensTest {
                         new PlainJWT(claims().build()).serialize(),
                         "a.b.c"))
                 .allSatisfy(token -> assertThat(tokens.ownerOf(token)).isEmpty());
+    }
+
+    @Test
+    void thePublicKeyIsNoSharedSecret() throws JOSEException {
+        SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims().build());
+        token.sign(new MACSigner(key.toPublicKey().getEncoded()));
+
+        assertThat(tokens.ownerOf(token.serialize())).isEmpty();
+    }
+
+    @Test
+    void aTokenForLaterOrForAnotherClientIsNotValid() throws JOSEException {
+        assertThat(List.of(
+                        signed(claims().notBeforeTime(Date.from(Instant.now().plusSeconds(500))), key),
+                        signed(claims().issueTime(Date.from(Instant.now().plusSeconds(500))), key),
+                        signed(claims().audience(List.of("mail", "larkspur")).claim("azp", "mail"), key),
+                        signed(claims().claim("azp", "mail"), key)))
+                .map(token -> tokens.ownerOf(token).isPresent())
+                .containsOnly(false);
+        assertThat(tokens.ownerOf(
+                        signed(claims().claim("azp", "larkspur").notBeforeTime(Date.from(Instant.now())), key)))
+                .contains(ADA);
+    }
+
+    @Test
+    void aGarbledTokenIsMerelyNotValid() throws JOSEException {
+        String[] sound = signed(claims(), key).split("\\.", -1);
+        String ours = "{'iss': '" + issuer + "', 'sub': '1', 'aud': ";
+        for (String json : List.of(
+                "",
+                "null",
+                "[]",
+                "{}",
+                "{'alg': null}",
+                "{'alg': 'ES256', 'crit': [null]}",
+                "{'alg': 'ES256', 'jwk': {}}",
+                "{'alg': 'ES256', 'x5c': [null]}",
+                "{'alg': 'ES256', 'jwk': {'kty': 'RSA', 'n': 'AA', 'e': 'AA', 'oth': [{}]}}",
+                "{'a': " + "[".repeat(5000),
+                ours + "[null]}",
+                ours + "[1]}",
+                ours + "['larkspur', '']}",
+                ours + "'larkspur', 'exp': 1e999}")) {
+            for (int part = 0; part < sound.length; part++) {
+                String[] parts = sound.clone();
+                parts[part] = Base64URL.encode(json.replace('\'', '"')).toString();
+                assertThat(tokens.ownerOf(String.join(".", parts))).isEmpty();
+            }
+        }
     }
 
     @Test
