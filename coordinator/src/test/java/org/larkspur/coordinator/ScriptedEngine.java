@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -40,7 +41,7 @@ import org.larkspur.planner.cost.Estimate;
 /**
  * An engine whose scripts are single words. {@code draw} writes a random matrix from the arguments {@code rows},
  * {@code cols} and {@code seed}; {@code hold} does the same once released, and so does {@code persist}, whose
- * attempt alone can be resumed; the rest fail in their several ways.
+ * attempt alone can be resumed, and {@code hoard}, which needs much memory; the rest fail in their several ways.
  */
 public final class ScriptedEngine implements Engine {
     public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
@@ -53,6 +54,9 @@ public final class ScriptedEngine implements Engine {
     public final CountDownLatch release = new CountDownLatch(1);
     /** Of the sites that scripts need if they have the argument {@code remote}. It changes nothing in how they run. */
     public volatile Availability remote = Availability.AVAILABLE;
+
+    /** Whether the jobs with that argument find a site unreachable if they look. */
+    public volatile boolean remoteIsLost;
 
     /** Doubles of every magnitude, so that any rounding on the way would show. */
     public static double[] draw(long seed, int cells) {
@@ -70,7 +74,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse")
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard")
                 .contains(submission.script())) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
@@ -92,13 +96,18 @@ public final class ScriptedEngine implements Engine {
             // So that its pins are in the ledger by the time that it counts as started.
             recovery.recordBeforePinning();
         }
-        recovery.open(new Sites(closed), attempt, submission, Set::of);
+        BooleanSupplier lost = () -> remoteIsLost && submission.args().containsKey("remote");
+        recovery.open(new Sites(closed, lost), attempt, submission, Set::of);
         started.add(attempt);
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
             case "gorge" -> throw new OutOfMemoryError("Java heap space");
             case "relapse" -> relapse(attempt);
+            case "hoard" -> {
+                claimHalfOfTheHeap(attempt);
+                hold(attempt);
+            }
             case "hold", "persist" -> hold(attempt);
             default -> {}
         }
@@ -131,9 +140,14 @@ public final class ScriptedEngine implements Engine {
         return datasets.isEmpty() ? Availability.AVAILABLE : remote;
     }
 
-    /** Claims half of the heap, which one job may, and in its first attempt then finds its version gone. */
-    private static void relapse(AttemptId attempt) throws InterruptedException {
+    /** One job at a time may. */
+    private static void claimHalfOfTheHeap(AttemptId attempt) throws InterruptedException {
         MemoryAccount.current().hold(attempt, Runtime.getRuntime().maxMemory() / 2 / Double.BYTES);
+    }
+
+    /** In its first attempt it finds its version gone. */
+    private static void relapse(AttemptId attempt) throws InterruptedException {
+        claimHalfOfTheHeap(attempt);
         if (attempt.number() == 1) {
             throw new PinnedVersionLost(new SiteId("lender-01"));
         }
@@ -152,10 +166,10 @@ public final class ScriptedEngine implements Engine {
         return submission.args().get(name) instanceof Long value ? Math.clamp(value, 0, 10_000) : 2;
     }
 
-    private record Sites(List<AttemptId> closed) implements Consortium {
+    private record Sites(List<AttemptId> closed, BooleanSupplier lost) implements Consortium {
         @Override
         public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) {
-            return new Pinned(attempt, closed);
+            return new Pinned(attempt, closed, lost);
         }
 
         @Override
@@ -163,7 +177,7 @@ public final class ScriptedEngine implements Engine {
             if (!submission.script().equals("persist")) {
                 throw new PinnedVersionLost(new SiteId("lender-01"));
             }
-            return new Pinned(attempt, closed);
+            return new Pinned(attempt, closed, lost);
         }
 
         @Override
@@ -182,7 +196,7 @@ public final class ScriptedEngine implements Engine {
         }
     }
 
-    private record Pinned(AttemptId attempt, List<AttemptId> closed) implements Federation {
+    private record Pinned(AttemptId attempt, List<AttemptId> closed, BooleanSupplier lost) implements Federation {
         @Override
         public Catalog catalog() {
             return new Catalog(List.of());
@@ -201,6 +215,13 @@ public final class ScriptedEngine implements Engine {
         @Override
         public Traffic traffic() {
             return new Traffic(3, 100, 50);
+        }
+
+        @Override
+        public void requireSites() {
+            if (lost.getAsBoolean()) {
+                throw new LarkspurException(ErrorCode.SITE_UNREACHABLE, "lender-01 is silent", "Try later.");
+            }
         }
 
         @Override

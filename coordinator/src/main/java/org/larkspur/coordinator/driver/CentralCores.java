@@ -77,6 +77,11 @@ final class CentralCores {
             memory.hold(part, cells);
         }
 
+        @Override
+        public void giveWayIfAsked() {
+            memory.giveWayIfAsked();
+        }
+
         /** The sites, for whose replies the job gives up its core. */
         ReplySource whileAsking(ReplySource sites) {
             return round -> {

@@ -35,6 +35,9 @@ public interface Federation extends AutoCloseable {
     /** Lets go of the last round trip, which may be unfinished, for an attempt that is suspended. */
     default void dropLastAnswers() {}
 
+    /** @throws LarkspurException if a pinned site counts as unreachable. No site is asked */
+    default void requireSites() {}
+
     /** Frees the attempt's pins and intermediates, without waiting for any site. */
     @Override
     void close();

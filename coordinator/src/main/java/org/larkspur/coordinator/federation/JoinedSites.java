@@ -100,6 +100,11 @@ final class JoinedSites implements Federation {
     }
 
     @Override
+    public void requireSites() {
+        pinned.requireSites();
+    }
+
+    @Override
     public void close() {
         pinned.close();
     }

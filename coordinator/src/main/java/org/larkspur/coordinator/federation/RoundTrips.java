@@ -241,13 +241,17 @@ final class RoundTrips {
         if (Thread.interrupted() || hub.term() != term) {
             throw RoundTripFailures.deposed();
         }
+        requireReachable(sites);
+        tries.increment();
+        return collector;
+    }
+
+    void requireReachable(Set<SiteId> sites) {
         for (SiteId site : sites) {
             if (hub.member(site).silence().isUnreachable()) {
                 throw RoundTripFailures.unreachable(site);
             }
         }
-        tries.increment();
-        return collector;
     }
 
     private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {

@@ -59,7 +59,8 @@ final class Explainer implements AutoCloseable {
                 try (Permit _ = Permit.await(working);
                         JobMemory.Account account =
                                 memory.open(request.submission().analyst(), () -> 0)) {
-                    return account.run(() -> engine.explain(request.submission(), request.options()), () -> {});
+                    return account.run(
+                            () -> engine.explain(request.submission(), request.options()), () -> {}, () -> {});
                 }
             });
         } catch (OutOfMemoryError _) {

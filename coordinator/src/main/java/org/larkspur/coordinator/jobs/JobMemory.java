@@ -50,6 +50,8 @@ final class JobMemory {
     /** What is counted for one analyst's jobs. */
     private static final class Share {
         long counted;
+        /** The number of the last grant to one of its large jobs. */
+        long lastServed;
     }
 
     private final Map<AnalystId, Share> shares = new HashMap<>();
@@ -59,6 +61,7 @@ final class JobMemory {
     private final long mostForOneJob;
     private final LongSupplier nanos;
     private long used;
+    private long grants;
     private long lastReview;
     /** Whether what comes free is being gathered for a waiting job. */
     private boolean gathering;
@@ -105,15 +108,16 @@ final class JobMemory {
          * Runs the work on this account, again after each suspension. What it holds at its end stays held.
          *
          * @param pause is run after each suspension, when the work holds nothing
+         * @param whileWaiting is run now and then during a wait for room, and may throw to end it
          */
-        <T> T run(Work<T> work, Pause pause) throws InterruptedException {
+        <T> T run(Work<T> work, Pause pause, Runnable whileWaiting) throws InterruptedException {
             while (true) {
                 try {
                     return ScopedValue.where(MemoryAccount.OF_JOB, this).call(work::run);
                 } catch (Suspended _) {
                     close();
                     pause.prepare();
-                    awaitRoom(this);
+                    awaitRoom(this, whileWaiting);
                 }
             }
         }
@@ -128,11 +132,21 @@ final class JobMemory {
                                 .formatted(mostForOneJob >> 20),
                         "Use smaller matrices, or fewer at a time, or ask the operator for a larger heap.");
             }
-            if (suspended || (more != 0 && !change(this, held + more))) {
+            if (cells > 0) {
+                giveWayIfAsked();
+            }
+            if (more != 0 && !change(this, held + more)) {
                 throw new Suspended();
             }
             if (more != 0) {
                 parts.put(part, cells * Double.BYTES);
+            }
+        }
+
+        @Override
+        public void giveWayIfAsked() {
+            if (suspended) {
+                throw new Suspended();
             }
         }
 
@@ -212,6 +226,9 @@ final class JobMemory {
         account.counted += more;
         account.share.counted += more;
         used += more;
+        if (more > 0 && account.counted > limit / SMALL_JOBS_THAT_FIT) {
+            account.share.lastServed = ++grants;
+        }
         if (account.counted == 0) {
             holders.remove(account);
         } else if (holders.add(account)) {
@@ -219,13 +236,14 @@ final class JobMemory {
         }
     }
 
-    private void awaitRoom(Account account) throws InterruptedException {
+    private void awaitRoom(Account account, Runnable whileWaiting) throws InterruptedException {
         synchronized (this) {
             account.since = nanos.getAsLong();
             waiting.add(account);
             review();
         }
         while (!account.admitted.tryAcquire(BETWEEN_REVIEWS.toMillis(), TimeUnit.MILLISECONDS)) {
+            whileWaiting.run();
             reviewIfDue();
         }
     }
@@ -254,7 +272,9 @@ final class JobMemory {
     /** Null if none does, or if room is being made for one. A job for which none can be made is passed by smaller ones. */
     private Account nextThatFits() {
         List<Account> inTurn = new ArrayList<>(waiting);
-        inTurn.sort(Comparator.<Account>comparingInt(job -> -job.priority).thenComparingLong(job -> job.share.counted));
+        inTurn.sort(Comparator.<Account>comparingInt(job -> -job.priority)
+                .thenComparingLong(job -> job.share.counted)
+                .thenComparingLong(job -> job.share.lastServed));
         long leastInVain = Long.MAX_VALUE;
         for (Account job : inTurn) {
             long lacking = used + countedFor(job.needed) - roomToBegin();
@@ -321,7 +341,7 @@ final class JobMemory {
         return holder.since + holder.turn - lastReview;
     }
 
-    /** The job notices when it next says what it holds, as it does before every round trip. */
+    /** The job notices when it next says what it holds, or before its next round trip. */
     private void suspend(Account holder) {
         if (!holder.suspended && timeLeft(holder) <= 0) {
             holder.turn = GROWTH_OF_A_TURN * (lastReview - holder.since);

@@ -132,6 +132,13 @@ public final class RecoveryLog implements AutoCloseable {
         return federation != null;
     }
 
+    /** Fails an open attempt if one of its sites counts as unreachable. */
+    public void requireSites() {
+        if (isOpen()) {
+            federation.requireSites();
+        }
+    }
+
     /** For an attempt whose run has been dropped, and which stays open. Returns once its replies are stored. */
     public void suspend() throws InterruptedException {
         timer.begin(AttemptTimer.Phase.SUSPENDED);

@@ -112,6 +112,37 @@ class JobLimitsTest {
     }
 
     @Test
+    void jobsThatHaveGivenUpTheirMemoryFailWhenTheirSiteIsLostWithoutGettingItBack() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String remote = "{'script': 'hoard', 'args': {'remote': 1}}";
+            String displaced = ada.submit(remote);
+            await().until(() -> holdersOfMemory(ada).equals(List.of(displaced)));
+            cluster.engine.remote = Availability.DELAYED;
+            String local = ada.submit("{'script': 'hoard'}");
+            await().until(() -> holdersOfMemory(ada).equals(List.of(local)));
+            String neverAdmitted = ada.submit(remote);
+            await().until(() ->
+                    ada.job(neverAdmitted).path("waiting_for").asText().contains("memory"));
+
+            cluster.engine.remoteIsLost = true;
+            cluster.engine.remote = Availability.UNREACHABLE;
+
+            for (String id : List.of(displaced, neverAdmitted)) {
+                assertThat(ada.awaitEnd(id).at("/error/code").asText()).isEqualTo("SITE_UNREACHABLE");
+            }
+            assertThat(holdersOfMemory(ada)).containsExactly(local);
+        }
+    }
+
+    private static List<String> holdersOfMemory(Analyst operator) {
+        return operator.get("/v1/operator/jobs").json().findParents("memory_bytes").stream()
+                .filter(job -> job.get("memory_bytes").asLong() > 0)
+                .map(job -> job.get("id").asText())
+                .toList();
+    }
+
+    @Test
     void aFullQueueTurnsAwayNewJobsButNotRetries() throws IOException {
         try (Coordinators cluster = start(new JobLimits(1, 1, 3, 2, 9, DAY))) {
             Analyst ada = cluster.leader().ada();

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
@@ -51,7 +52,7 @@ class JobMemoryTest {
             account = memory.open(new AnalystId(analyst), priority::get);
             thread = Thread.ofPlatform().start(() -> {
                 try (account) {
-                    account.run(() -> hold(cells), suspensions::incrementAndGet);
+                    account.run(() -> hold(cells), suspensions::incrementAndGet, () -> {});
                 } catch (InterruptedException ended) {
                     Thread.currentThread().interrupt();
                 }
@@ -107,7 +108,7 @@ class JobMemoryTest {
                 growing.add(threads.submit(() -> {
                     try (JobMemory.Account account = memory.open(owner, () -> 0)) {
                         return account.run(
-                                grow, () -> assertThat(account.held()).isZero());
+                                grow, () -> assertThat(account.held()).isZero(), () -> {});
                     }
                 }));
             }
@@ -125,6 +126,7 @@ class JobMemoryTest {
         FutureTask<?> job = new FutureTask<>(() -> account.run(
                 () -> script.start(Map.of(), new Catalog(List.of()), Rounding.NONE, Speculation.ON)
                         .advance(),
+                () -> {},
                 () -> {}));
         Thread.ofPlatform().start(job);
         await().atMost(Coordinators.PATIENCE).until(account::isWaiting);
@@ -203,6 +205,51 @@ class JobMemoryTest {
             pass(time);
             assertThat(List.of(urgent.runs(), usual.runs())).containsExactly(true, false);
         }
+    }
+
+    @Test
+    void largeJobsGetTheRoomInTheOrderOfAsking() throws InterruptedException {
+        for (int job = 0; job < 9; job++) {
+            start("analyst-" + job, CELLS);
+        }
+
+        for (LongJob next : jobs) {
+            assertThat(jobs).filteredOn(LongJob::runs).containsExactly(next);
+            next.end();
+        }
+    }
+
+    @Test
+    void theRoomGoesToAnotherAnalystBeforeTheSameOneHasItAgain() throws InterruptedException {
+        LongJob first = start(GREEDY, CELLS);
+        start(GREEDY, CELLS);
+        LongJob other = start("bob", CELLS);
+
+        first.end();
+
+        assertThat(other.runs()).isTrue();
+    }
+
+    @Test
+    void aCancelIsNotLostOnAJobThatHasJustBeenAskedToGiveWay() {
+        JobMemory.Account account = memory.open(new AnalystId("ada"), () -> -1);
+        JobMemory.Work<Void> cancelledInARoundTrip = () -> {
+            try {
+                account.hold(this, CELLS);
+                begin("bob", CELLS);
+                assertThatThrownBy(account::giveWayIfAsked).isInstanceOf(RuntimeException.class);
+                throw new InterruptedException();
+            } finally {
+                account.hold(this, 0);
+                account.hold("a part that it never held", 0);
+            }
+        };
+        JobMemory.Pause never = () -> {
+            throw new AssertionError("a cancelled job is to run again");
+        };
+
+        assertThatThrownBy(() -> account.run(cancelledInARoundTrip, never, () -> {}))
+                .isInstanceOf(InterruptedException.class);
     }
 
     private LongJob start(String analyst, int cells) {
