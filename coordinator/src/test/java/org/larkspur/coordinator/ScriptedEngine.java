@@ -58,6 +58,9 @@ public final class ScriptedEngine implements Engine {
     /** Whether the jobs with that argument find a site unreachable if they look. */
     public volatile boolean remoteIsLost;
 
+    /** The resumptions that have waited for the sites for ever, as those of a job with this argument do. */
+    public final AtomicInteger unanswered = new AtomicInteger();
+
     /** Doubles of every magnitude, so that any rounding on the way would show. */
     public static double[] draw(long seed, int cells) {
         return new SplittableRandom(seed)
@@ -97,7 +100,7 @@ public final class ScriptedEngine implements Engine {
             recovery.recordBeforePinning();
         }
         BooleanSupplier lost = () -> remoteIsLost && submission.args().containsKey("remote");
-        recovery.open(new Sites(closed, lost), attempt, submission, Set::of);
+        recovery.open(new Sites(closed, lost, unanswered), attempt, submission, Set::of);
         started.add(attempt);
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
@@ -166,16 +169,21 @@ public final class ScriptedEngine implements Engine {
         return submission.args().get(name) instanceof Long value ? Math.clamp(value, 0, 10_000) : 2;
     }
 
-    private record Sites(List<AttemptId> closed, BooleanSupplier lost) implements Consortium {
+    private record Sites(List<AttemptId> closed, BooleanSupplier lost, AtomicInteger unanswered) implements Consortium {
         @Override
         public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets) {
             return new Pinned(attempt, closed, lost);
         }
 
         @Override
-        public Federation resume(AttemptId attempt, Submission submission, Resumption from) {
+        public Federation resume(AttemptId attempt, Submission submission, Resumption from)
+                throws InterruptedException {
             if (!submission.script().equals("persist")) {
                 throw new PinnedVersionLost(new SiteId("lender-01"));
+            }
+            if (submission.args().containsKey("unanswered")) {
+                unanswered.incrementAndGet();
+                new CountDownLatch(1).await();
             }
             return new Pinned(attempt, closed, lost);
         }

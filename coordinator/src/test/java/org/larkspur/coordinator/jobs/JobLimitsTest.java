@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,6 +201,23 @@ class JobLimitsTest {
             assertThat(cluster.leader().ada().awaitEnd(id).at("/error/message").asText())
                     .contains("the leader was lost");
             assertThat(cluster.engine.started).hasSize(4);
+        }
+    }
+
+    @Test
+    void soIsOneThatOnlyWaitsButAfterFiveTimesAsMany() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY))) {
+            Node node = cluster.leader();
+            String id = node.ada().submit("{'script': 'persist', 'args': {'stores': 1, 'unanswered': 1}}");
+            await().until(() -> cluster.engine.started.size() == 1);
+            for (int waits = 0; waits <= 10; waits++) {
+                await().until(cluster.engine.unanswered::get, Predicate.isEqual(waits));
+                node.stop();
+                node.start();
+            }
+
+            assertThat(cluster.leader().ada().awaitEnd(id).at("/error/message").asText())
+                    .contains("the leader was lost");
         }
     }
 
