@@ -655,10 +655,12 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1775](1775-an-auc-without-bins.md) | An AUC without bins |
 | [1776](1776-searches-that-write-only-losses.md) | Searches that write only losses |
 | [1777](1777-a-model-as-sql.md) | A model as SQL |
+| [1778](1778-where-a-validations-time-went.md) | Where a validation's time went |
 | [1790](1790-plain-sums-compensate-each-addition.md) | Plain sums compensate each addition |
 | [1791](1791-spend-the-proofs-room.md) | Spend the proof's room |
 | [1792](1792-clamps-are-bounded-once.md) | Fills and clamps are bounded once |
 | [1793](1793-derived-tables-on-a-loan-tape.md) | Derived tables on a loan tape |
+| [1794](1794-what-a-lender-still-pays.md) | What a lender still pays |
 | [1805](1805-half-the-work-in-a-run.md) | Half the work in a run |
 | [1806](1806-conjugate-gradient-by-its-text.md) | Conjugate gradient, known by its text |
 | [1807](1807-the-collector-and-the-descents.md) | The collector, and the descents at the centre |
