@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +113,37 @@ class JobLimitsTest {
     }
 
     @Test
+    void jobsThatHaveGivenUpTheirMemoryFailWhenTheirSiteIsLostWithoutGettingItBack() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String remote = "{'script': 'hoard', 'args': {'remote': 1}}";
+            String displaced = ada.submit(remote);
+            await().until(() -> holdersOfMemory(ada).equals(List.of(displaced)));
+            cluster.engine.remote = Availability.DELAYED;
+            String local = ada.submit("{'script': 'hoard'}");
+            await().until(() -> holdersOfMemory(ada).equals(List.of(local)));
+            String neverAdmitted = ada.submit(remote);
+            await().until(() ->
+                    ada.job(neverAdmitted).path("waiting_for").asText().contains("memory"));
+
+            cluster.engine.remoteIsLost = true;
+            cluster.engine.remote = Availability.UNREACHABLE;
+
+            for (String id : List.of(displaced, neverAdmitted)) {
+                assertThat(ada.awaitEnd(id).at("/error/code").asText()).isEqualTo("SITE_UNREACHABLE");
+            }
+            assertThat(holdersOfMemory(ada)).containsExactly(local);
+        }
+    }
+
+    private static List<String> holdersOfMemory(Analyst operator) {
+        return operator.get("/v1/operator/jobs").json().findParents("memory_bytes").stream()
+                .filter(job -> job.get("memory_bytes").asLong() > 0)
+                .map(job -> job.get("id").asText())
+                .toList();
+    }
+
+    @Test
     void aFullQueueTurnsAwayNewJobsButNotRetries() throws IOException {
         try (Coordinators cluster = start(new JobLimits(1, 1, 3, 2, 9, DAY))) {
             Analyst ada = cluster.leader().ada();
@@ -169,6 +201,23 @@ class JobLimitsTest {
             assertThat(cluster.leader().ada().awaitEnd(id).at("/error/message").asText())
                     .contains("the leader was lost");
             assertThat(cluster.engine.started).hasSize(4);
+        }
+    }
+
+    @Test
+    void soIsOneThatOnlyWaitsButAfterFiveTimesAsMany() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(9, 9, 9, 9, 2, DAY))) {
+            Node node = cluster.leader();
+            String id = node.ada().submit("{'script': 'persist', 'args': {'stores': 1, 'unanswered': 1}}");
+            await().until(() -> cluster.engine.started.size() == 1);
+            for (int waits = 0; waits <= 10; waits++) {
+                await().until(cluster.engine.unanswered::get, Predicate.isEqual(waits));
+                node.stop();
+                node.start();
+            }
+
+            assertThat(cluster.leader().ada().awaitEnd(id).at("/error/message").asText())
+                    .contains("the leader was lost");
         }
     }
 
