@@ -666,3 +666,10 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1807](1807-the-collector-and-the-descents.md) | The collector, and the descents at the centre |
 | [1820](1820-a-scale-only-moves-the-point.md) | An error in a column's scale only moves the point |
 | [1821](1821-descents-as-people-write-them.md) | Descents as people write them |
+| [1830](1830-a-second-search-for-wrong-answers.md) | A second search for wrong answers |
+| [1835](1835-kept-evidence-decides-as-a-fresh-audit.md) | Kept evidence serves only if a fresh audit would agree |
+| [1836](1836-ways-to-lose-rows-among-segments.md) | Ways to lose rows among segments |
+| [1840](1840-weights-and-searches-on-other-data.md) | Weights and searches on other data |
+| [1841](1841-how-much-subtraction-gives.md) | How much subtraction gives |
+| [1845](1845-a-second-reading-of-the-service.md) | A second reading of spare copies, suspension and access |
+| [1846](1846-promises-that-changed.md) | Promises that changed |
