@@ -23,6 +23,8 @@ The third mend has a price: a suspended job that had all its replies fails too. 
 - After the mend, two jobs without memory failed 126 s after a cut, while a third kept the room.
 - An operator got 404 for another's job, plan, output and repeat. It does see each job's times and memory, which a script could make depend on a result.
 - A leader was revoked at its two peers. Another led 6 s later, and the revoked one was not sent the next job.
+- A partner was revoked at a lender. Their next masked product failed after 135 s as `SITE_UNREACHABLE`, with a hint that does not mention revocation.
+- One run of mixed faults (seed 83001, 16 analysts, 60 s, 10 faults, 173 jobs) violated no promise. The runs of lost leaders and of an outage were not made.
 
 A name that a provider vouches for is the same analyst as an issued token of that name, operators included. That is meant, and `analysts` is the guard.
 A renewal keeps a node's key, so the manual now says to revoke the earlier certificate too.
