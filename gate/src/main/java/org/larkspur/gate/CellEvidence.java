@@ -33,10 +33,21 @@ public final class CellEvidence {
 
     /** Adds the first {@code count} terms, and returns their plain sum. */
     public double add(double[] terms, int count) {
+        double plain = weighAll(terms, count);
+        sum.add(plain);
+        return plain;
+    }
+
+    /** For a column's own cells, whose roundings may all lean one way. */
+    public void addCompensated(double[] terms, int count) {
+        double _ = weighAll(terms, count);
+        sum.addAll(terms, count);
+    }
+
+    private double weighAll(double[] terms, int count) {
         variety.add(terms, 0, 1, count);
         double bar = leading.least();
         tile.measure(terms, count, bar);
-        sum.addAll(terms, count);
         contributing += count - tile.zeros();
         solid += count - tile.faint();
         if (Double.isFinite(tile.mass())) {

@@ -144,11 +144,13 @@ final class ExactSum implements Summation {
                 if (i == 0 || cells[i] / width != cells[i - 1] / width) {
                     left = wideColumns.on(tile, cells[i] / width);
                 }
-                if (!plain) {
+                if (plain) {
+                    evidence.ofCells[i].addCompensated(left, count);
+                } else {
                     VectorFunctions.zip(
                             BinaryOp.MULTIPLY, left, narrowColumns.on(tile, cells[i] % width), terms, count);
+                    evidence.ofCells[i].add(terms, count);
                 }
-                evidence.ofCells[i].add(plain ? left : terms, count);
             }
             for (int col = 0; col < evidence.ofColumns.length; col++) {
                 if (!evidence.ofColumns[col].varied()) {
