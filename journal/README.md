@@ -666,6 +666,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1807](1807-the-collector-and-the-descents.md) | The collector, and the descents at the centre |
 | [1820](1820-a-scale-only-moves-the-point.md) | An error in a column's scale only moves the point |
 | [1821](1821-descents-as-people-write-them.md) | Descents as people write them |
+| [1822](1822-the-burst-with-every-descent-ahead.md) | The burst, with every descent run ahead |
 | [1830](1830-a-second-search-for-wrong-answers.md) | A second search for wrong answers |
 | [1835](1835-kept-evidence-decides-as-a-fresh-audit.md) | Kept evidence serves only if a fresh audit would agree |
 | [1836](1836-ways-to-lose-rows-among-segments.md) | Ways to lose rows among segments |
