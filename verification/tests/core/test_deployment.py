@@ -187,7 +187,7 @@ def test_a_site_that_has_lost_its_marks_never_goes_back_to_its_first_data(tmp_pa
 
 
 def test_a_coordinator_comes_back_by_itself_after_a_write_to_its_disk_fails(tmp_path, access):
-    """No test can fill a disk, so this one takes away the folder in which the first job's script will be kept."""
+    """No test can fill a disk, so this one takes away the database in which the first job would be kept."""
     (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
     with node("coordinator", tmp_path / "coordinator.json"), node("site", tmp_path / "site.json"):
         eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")

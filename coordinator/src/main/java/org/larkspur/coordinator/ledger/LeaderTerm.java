@@ -67,6 +67,10 @@ public final class LeaderTerm {
         if (entry.attachedBytes() > MAX_ATTACHED_BYTES) {
             throw new IllegalArgumentException(entry.attachedBytes() + " bytes do not fit in one entry");
         }
+        if (!over && replica.machine().stopsForLostDatabase()) {
+            end();
+            throw new NotLeading();
+        }
         room.acquireUninterruptibly(entry.attachedBytes());
         try {
             if (entry.oversized().isEmpty()) {

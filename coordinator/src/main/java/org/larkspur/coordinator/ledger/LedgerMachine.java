@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -217,6 +218,16 @@ final class LedgerMachine extends BaseStateMachine {
         diskFailed = true;
         LOG.error("a result cannot be stored: {}", failure.toString());
         return failure;
+    }
+
+    /** SQLite goes on writing to a file that has been deleted, so only the next flush would notice. */
+    boolean stopsForLostDatabase() {
+        boolean lost = Files.notExists(folder.database());
+        if (lost) {
+            LOG.error("{} has vanished", folder.database());
+            diskFailed = true;
+        }
+        return lost;
     }
 
     boolean hasDiskFailed() {

@@ -58,6 +58,21 @@ class LoneCoordinatorTest {
     }
 
     @Test
+    void noJobIsAcceptedIntoADatabaseThatHasVanished() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String done = node.ada().complete(1, 3000);
+            Files.delete(LedgerFolder.in(node.stateDir).database());
+
+            assertThat(node.ada().post("/v1/jobs", "{'script': 'draw'}").status())
+                    .isEqualTo(503);
+            assertThat(node.ledger.status().role()).isEqualTo(ReplicaStatus.Role.STOPPED);
+            restart(cluster);
+            node.ada().assertDrawn(done, 1, 3000);
+        }
+    }
+
+    @Test
     void aLostRecoveryLogCostsOnlyANewAttempt() throws Exception {
         Retention eager = new Retention(Duration.ofDays(1), 100, 1 << 30, 1);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, eager)) {
