@@ -44,7 +44,7 @@ final class Arithmetic {
         library.define(
                 "replace",
                 "target, pattern, replacement",
-                call -> Naming.ifInDays(
+                call -> QuotedValues.ifInDays(
                         call.graph(),
                         Elementwise.choose(
                                 call.graph(), matches(call), call.scalar("replacement"), call.value("target")),
@@ -58,7 +58,7 @@ final class Arithmetic {
                                 call.graph(),
                                 RowFold.SUM,
                                 Axis.ALL,
-                                Naming.ifInDays(call.graph(), matches(call), call.all())),
+                                QuotedValues.ifInDays(call.graph(), matches(call), call.all())),
                         Central.ZERO));
     }
 
@@ -80,9 +80,9 @@ final class Arithmetic {
         Value left = Conversions.unwrapped(call.value("x"));
         Value right = Conversions.unwrapped(call.value("y"));
         if (function.isLogical() && isMatrix(left) && right instanceof Text) {
-            return Naming.compare(call, left, call.text("y"), code -> call.apply(function, left, code));
+            return QuotedValues.compare(call, left, call.text("y"), code -> call.apply(function, left, code));
         } else if (function.isLogical() && isMatrix(right) && left instanceof Text) {
-            return Naming.compare(call, right, call.text("x"), code -> call.apply(function, code, right));
+            return QuotedValues.compare(call, right, call.text("x"), code -> call.apply(function, code, right));
         } else if (left instanceof Text || right instanceof Text) {
             if (function == BinaryOp.ADD) {
                 return ValueText.join(call.graph(), call.wording(left), call.wording(right));
@@ -92,7 +92,7 @@ final class Arithmetic {
             }
         } else if (function.isLogical() || function == BinaryOp.MIN || function == BinaryOp.MAX) {
             if (!call.hasOnlyNumbers()) {
-                Naming.requireSameLevels(List.of(left, right));
+                MatchingLevels.requireSameLevels(List.of(left, right));
             }
             if ((function == BinaryOp.AND || function == BinaryOp.OR)
                     && left instanceof Central one
@@ -100,7 +100,7 @@ final class Arithmetic {
                 return Decisions.connect(call.graph(), function, one, other);
             }
             Value result = call.apply(function, left, right);
-            return call.hasOnlyNumbers() ? result : Naming.ifInDays(call.graph(), result, List.of(left, right));
+            return call.hasOnlyNumbers() ? result : QuotedValues.ifInDays(call.graph(), result, List.of(left, right));
         }
         return call.apply(function, left, right);
     }
@@ -121,7 +121,7 @@ final class Arithmetic {
         if (yes instanceof Text || no instanceof Text || picks) {
             return call.number("test") != 0 ? yes : no;
         }
-        Naming.requireSameLevels(List.of(yes, no));
+        MatchingLevels.requireSameLevels(List.of(yes, no));
         return Elementwise.choose(call.graph(), call.value("test"), yes, no);
     }
 
@@ -140,7 +140,7 @@ final class Arithmetic {
             case Filled one when no instanceof Rows other -> standsBeside(one, other);
             default -> false;
         };
-        return fit && Naming.haveSameLevels(List.of(yes, no)) && TextColumns.faceEachOther(yes, no);
+        return fit && MatchingLevels.haveSameLevels(List.of(yes, no)) && TextColumns.faceEachOther(yes, no);
     }
 
     private static boolean standsBeside(Filled constant, Rows rows) {

@@ -89,7 +89,7 @@ public final class LevelCodes {
                 .filter(operand -> !(operand instanceof Text && call.name().matches("outer|ppred")))
                 .map(Conversions::unwrapped)
                 .toList();
-        Naming.requireSameLevels(operands);
+        MatchingLevels.requireSameLevels(operands);
         boolean paired = operands.size() > 1
                 && operands.stream().allMatch(operand -> TextColumns.faceEachOther(operands.getFirst(), operand))
                 && operands.stream().flatMap(TextColumns::in).noneMatch(TextColumns::hasLostLevels);

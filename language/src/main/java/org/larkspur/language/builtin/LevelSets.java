@@ -41,7 +41,7 @@ final class LevelSets {
         }
         IntStream codes = names.stream()
                 .map(name -> call.graph().need(((Text) Conversions.unwrapped(name)).characters()))
-                .mapToInt(level -> Naming.codeOf(column, level));
+                .mapToInt(level -> QuotedValues.codeOf(column, level));
         return isAny(call, column, codes);
     }
 

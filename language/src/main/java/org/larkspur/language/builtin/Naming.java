@@ -1,24 +1,17 @@
 package org.larkspur.language.builtin;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.algebra.catalog.Dates;
-import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
-import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
-import org.larkspur.language.value.Lazy;
-import org.larkspur.language.value.PooledRows;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Tall;
 import org.larkspur.language.value.Text;
@@ -69,7 +62,7 @@ public final class Naming {
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
             case "as.matrix", "ifRefused", "atSite", "localCohort", "subset" -> first;
             case "ifelse" ->
-                !haveSameLevels(operands.subList(1, 3))
+                !MatchingLevels.haveSameLevels(operands.subList(1, 3))
                         ? Labels.of(result)
                         : chosenFrom(
                                 List.of(choice(call, "yes", "no"), choice(call, "no", "yes")), cellwise(given, result));
@@ -126,117 +119,6 @@ public final class Naming {
                             : "The names are " + some(names) + ".");
         }
         return Central.integer(names.indexOf(name) + 1);
-    }
-
-    /** {@code column == "rent"}, or a comparison with a date. */
-    static Value compare(Call call, Value column, String text, Function<Central, Value> comparison) {
-        String name = Labels.of(column).only().map(Column::name).orElse("");
-        List<String> levels = levelsOf(column);
-        double code = levels.isEmpty() ? Dates.parse(text) : codeOf(column, text);
-        if (levels.isEmpty() && Double.isNaN(code)) {
-            throw Errors.script(
-                    "a matrix is compared with '" + text + "', which is not a date such as 2024-01-31",
-                    "Only a single text column has levels: write X[, \"name\"] == \"level\".");
-        } else if (levels.isEmpty() && !holdsDates(column)) {
-            throw Errors.script(
-                    "'%s' is compared with numbers that are not a date column".formatted(text),
-                    "Compare with a number in their own form. If they are days since 1970, as after arithmetic on a date, write %s."
-                            .formatted(BigDecimal.valueOf(code)
-                                    .stripTrailingZeros()
-                                    .toPlainString()));
-        }
-        Value result = comparison.apply(Central.number(code));
-        return new Labels(List.of(), List.of(Column.number(name + "=" + text))).on(result);
-    }
-
-    static int codeOf(Value column, String level) {
-        Column own = Labels.of(column).only().orElseThrow();
-        int code = own.levels().indexOf(level) + 1;
-        if (code == 0) {
-            throw Errors.script(
-                    "column '%s' has no level '%s'".formatted(own.name(), level),
-                    "Its levels are " + some(own.levels()) + ".");
-        }
-        return code;
-    }
-
-    /**
-     * The result, but it fails if its operands have both dates and a number such as 20200101. That would be taken for days since
-     * 1970, which lie beyond any date that a file can hold.
-     */
-    static Value ifInDays(Graph graph, Value result, List<Value> operands) {
-        if (operands.stream().noneMatch(Naming::holdsDates)) {
-            return result;
-        }
-        Central[] numbers = operands.stream()
-                .filter(operand ->
-                        operand instanceof Central && PooledRows.of(operand).isEmpty())
-                .toArray(Central[]::new);
-        Lazy<Boolean> verdict = graph.verdict(
-                () -> Stream.of(numbers)
-                        .flatMapToDouble(each -> DoubleStream.of(each.matrix().values()))
-                        .noneMatch(number -> number >= 1000_01_01 && number <= 9999_12_31),
-                () -> Errors.script(
-                        "a date column meets a number such as 20200101, but it holds days since 1970",
-                        "In a comparison, write the date in quotes, as in \"2020-01-01\". Elsewhere, give its days."),
-                numbers);
-        return verdict.isKnown() ? result : Shapes.provided(graph, result, verdict);
-    }
-
-    private static boolean holdsDates(Value value) {
-        Labels labels = Labels.of(value);
-        List<Column> columns = labels.cols().isEmpty() ? labels.rows() : labels.cols();
-        return !columns.isEmpty() && columns.stream().allMatch(column -> column.kind() == Column.Kind.DATE);
-    }
-
-    /**
-     * Codes of text columns stand for the same text only if the columns list their levels alike. So no others may meet, cell
-     * by cell, in a comparison or a choice.
-     */
-    static void requireSameLevels(List<Value> operands) {
-        List<List<String>> levels = unlikeLevels(operands);
-        if (!levels.isEmpty()) {
-            throw Errors.script(
-                    "two text columns with different levels are compared or mixed: %s and %s"
-                            .formatted(some(levels.get(0)), some(levels.get(1))),
-                    "Compare each with a level, or give both the same levels in the schema.");
-        }
-    }
-
-    static boolean haveSameLevels(List<Value> operands) {
-        return unlikeLevels(operands).isEmpty();
-    }
-
-    /** A text column that has been transposed is a row, and has its levels there. */
-    private static List<List<String>> unlikeLevels(List<Value> operands) {
-        if (!TextColumns.isInAny(operands)) {
-            return List.of();
-        }
-        List<List<String>> ofColumns = unlikeLevels(operands, Labels::cols);
-        return ofColumns.isEmpty() ? unlikeLevels(operands, Labels::rows) : ofColumns;
-    }
-
-    private static List<List<String>> unlikeLevels(List<Value> operands, Function<Labels, List<Column>> side) {
-        List<List<Column>> axes = operands.stream()
-                .map(Labels::of)
-                .map(side)
-                .filter(axis -> axis.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT))
-                .toList();
-        int width = axes.stream().mapToInt(List::size).max().orElse(0);
-        for (int col = 0; col < width; col++) {
-            int at = col;
-            // A single column is repeated across. Other widths that do not fit are the operator's to refuse.
-            List<List<String>> levels = axes.stream()
-                    .filter(axis -> axis.size() == 1 || axis.size() == width)
-                    .map(axis -> TextColumns.levelsOf(axis.get(at % axis.size())))
-                    .filter(own -> !own.isEmpty())
-                    .distinct()
-                    .toList();
-            if (levels.size() > 1) {
-                return levels;
-            }
-        }
-        return List.of();
     }
 
     /** A number that is chosen in place of a text column's code stands for that level, if there is one. */

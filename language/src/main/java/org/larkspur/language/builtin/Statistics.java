@@ -90,11 +90,11 @@ final class Statistics {
         if (call.all().size() == 1) {
             return Reductions.fold(call.graph(), ofOne, Axis.ALL, call.value("x"));
         }
-        Naming.requireSameLevels(call.all());
+        MatchingLevels.requireSameLevels(call.all());
         Value result = call.all().stream()
                 .reduce((left, right) -> call.apply(ofSeveral, left, right))
                 .orElseThrow();
-        return Naming.ifInDays(call.graph(), result, call.all());
+        return QuotedValues.ifInDays(call.graph(), result, call.all());
     }
 
     /** By position it takes the weights, or both sizes, or all three. */
