@@ -1,0 +1,247 @@
+package org.larkspur.planner.linear;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
+import org.larkspur.language.Rounding;
+import org.larkspur.planner.linear.Bilinear.Part;
+
+/** Adds up a {@link Bilinear}'s blocks from their tables, and notes what balanced or cancelled in the latest sum. */
+final class Contraction {
+    /** Whole numbers below this add up exactly, in any order. */
+    private static final double LARGEST_EXACT = 0x1p53;
+
+    /** Terms that are up to so many times a result round away less than 1e-9 of it. */
+    private static final double HARMLESS_BALANCE = 0x1p20;
+
+    private final List<Block> blocks;
+    private final Part part;
+    private final boolean sumOfSquares;
+    private final int leftCols;
+    private final int rightCols;
+    private Rounding rounding = Rounding.NONE;
+    private double[] balances = {};
+    private boolean believedAZero;
+    private Predicate<Coverage> canBeCounted = _ -> false;
+    private ExactZeros zeros = new ExactZeros(canBeCounted);
+
+    /** @param blocks read anew for each sum */
+    Contraction(List<Block> blocks, Part part, boolean sumOfSquares, int leftCols, int rightCols) {
+        this.blocks = blocks;
+        this.part = part;
+        this.sumOfSquares = sumOfSquares;
+        this.leftCols = leftCols;
+        this.rightCols = rightCols;
+    }
+
+    void roundAs(Rounding perturbed) {
+        rounding = perturbed;
+    }
+
+    void countSharedRowsOf(Predicate<Coverage> tables) {
+        canBeCounted = tables;
+    }
+
+    ExactZeros zeros() {
+        return zeros;
+    }
+
+    double[] balances() {
+        return balances;
+    }
+
+    boolean believedAZero() {
+        return believedAZero;
+    }
+
+    double[] withGaps(List<GramTable> tables) {
+        double[] cells = new double[leftCols * rightCols];
+        for (int b = 0; b < blocks.size(); b++) {
+            Block block = blocks.get(b);
+            tables.get(b)
+                    .contract(
+                            block.first(),
+                            block.second(),
+                            false,
+                            false,
+                            (i, j, value, _, _) -> cells[cellOf(block, i, j)] += value);
+        }
+        return cells;
+    }
+
+    /** @param squares receives what each sum of squares would be if its parts did not cancel */
+    double[] sum(List<GramTable> tables, Map<Patch, Matrix> patched, double[] squares, boolean hasFallback) {
+        Map<Integer, Matrix> fromRows = new HashMap<>();
+        patched.forEach((patch, value) -> fromRows.put(patch.block(), patch.cells(value)));
+        double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
+        double[] inexact = new double[cells.length];
+        boolean[] hasTerms = new boolean[cells.length];
+        balances = new double[cells.length];
+        believedAZero = false;
+        Map<LinePair, ExactZeros.Zero> found = new LinkedHashMap<>();
+        Map<LinePair, Double> spreadsOfZeros = new HashMap<>();
+        RowSizes leftSizes = new RowSizes(leftCols);
+        RowSizes rightSizes = new RowSizes(rightCols);
+        Iterator<GramTable> unpatched = tables.iterator();
+        for (int b = 0; b < blocks.size(); b++) {
+            int number = b;
+            Block block = blocks.get(b);
+            LinearColumn[] first = block.first();
+            GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
+                int at = cellOf(block, i, j);
+                hasTerms[at] |= value != 0 && !SafeRange.cancels(value, pivots);
+                cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
+                inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
+            };
+            if (fromRows.containsKey(b)) {
+                pour(block, fromRows.get(b), sink);
+                continue;
+            }
+            GramTable table = unpatched.next();
+            boolean notesZeros = !rounding.isExact() || canBeCounted.test(block.needs());
+            RowSizes.Size[] firsts = notesZeros ? table.sizesOf(first, true) : null;
+            RowSizes.Size[] seconds = notesZeros ? table.sizesOf(block.second(), false) : null;
+            table.contract(
+                    first,
+                    block.second(),
+                    part != Part.WHOLE,
+                    !rounding.isExact(),
+                    notesZeros ? notingZeros(number, firsts, seconds, table.rootOfWeight(), sink, found) : sink);
+            if (!rounding.isExact()) {
+                table.balancesBetween(first, block.second(), part != Part.WHOLE, (i, j, size) -> {
+                    if (size > 0 && found.containsKey(new LinePair(number, i, j))) {
+                        spreadsOfZeros.put(new LinePair(number, i, j), size);
+                    } else {
+                        balances[cellOf(block, i, j)] += size;
+                    }
+                });
+                boolean hasSquares =
+                        block.leftTerm().atom().equals(block.rightTerm().atom());
+                leftSizes.add(block.leftTerm(), block.swapped() ? seconds : firsts, hasSquares);
+                rightSizes.add(block.rightTerm(), block.swapped() ? firsts : seconds, hasSquares);
+            }
+            boolean inDoubt = table.mayHaveVanished(first, block.second(), part != Part.WHOLE);
+            boolean believed = inDoubt && !hasFallback && block.premisesSettleItsZeros();
+            believedAZero |= believed;
+            if ((inDoubt && !believed) || (hasFallback && table.exposesRounding(first, block.second()))) {
+                Arrays.fill(cells, Double.NaN);
+            }
+            if (sumOfSquares
+                    && block.needs().key().left().equals(block.needs().key().right())) {
+                double[] ofLines = table.squaresWithoutCancellation(first);
+                for (int col = 0; col < leftCols; col++) {
+                    squares[col % cells.length] += ofLines[col];
+                }
+            }
+        }
+        zeros = new ExactZeros(canBeCounted);
+        found.forEach((pair, zero) -> {
+            // Only the script's own run confirms premises, so nothing that a perturbation changes may decide this.
+            boolean disjoint = hasTerms[zero.cell()] && zeros.takesForDisjoint(zero, cells[zero.cell()]);
+            if (!disjoint && !rounding.isExact()) {
+                balances[zero.cell()] += zero.size() + spreadsOfZeros.getOrDefault(pair, 0.0);
+            }
+        });
+        if (!rounding.isExact()) {
+            disturbWhatCancelled(cells, inexact, leftSizes, rightSizes);
+        }
+        return cells;
+    }
+
+    private void disturbWhatCancelled(double[] cells, double[] inexact, RowSizes leftSizes, RowSizes rightSizes) {
+        double[] lefts = leftSizes.ofEachColumn();
+        double[] rights = rightSizes.ofEachColumn();
+        for (int i = 0; i < cells.length; i++) {
+            double excess = switch (part) {
+                case WHOLE -> lefts[i / rightCols] + rights[i % rightCols];
+                case DIAGONAL -> lefts[i] + rights[i];
+                case TRACE -> leftSizes.ofAllColumns() + rightSizes.ofAllColumns();
+            };
+            balances[i] += switch (part) {
+                case WHOLE -> leftSizes.hiddenByBalance(i / rightCols, rightSizes, i % rightCols);
+                case DIAGONAL -> leftSizes.hiddenByBalance(i, rightSizes, i);
+                case TRACE ->
+                    IntStream.range(0, leftCols)
+                            .mapToDouble(col -> leftSizes.hiddenByBalance(col, rightSizes, col))
+                            .sum();
+            };
+            inexact[i] += excess * Math.abs(cells[i]) + (passesForExact(cells[i], balances[i]) ? 0 : balances[i]);
+            // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
+            cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
+        }
+    }
+
+    /**
+     * Every large double is whole, and so is many a sum of stored fractions. So that says nothing of what is left of large
+     * terms, or of what they have rounded away.
+     */
+    private static boolean passesForExact(double cell, double balanced) {
+        return cell == 0
+                || (cell == Math.rint(cell) && balanced < Math.min(LARGEST_EXACT, HARMLESS_BALANCE * Math.abs(cell)));
+    }
+
+    /** A line of each side of a block. */
+    private record LinePair(int block, int first, int second) {}
+
+    private int cellOf(Block block, int first, int second) {
+        return switch (part) {
+            case WHOLE -> block.swapped() ? second * rightCols + first : first * rightCols + second;
+            case DIAGONAL -> first;
+            case TRACE -> 0;
+        };
+    }
+
+    /** A product that is exactly zero may have balanced. The lines' levels count here, and their spreads in {@link BalancedCells}. */
+    private GramTable.CellSink notingZeros(
+            int number,
+            RowSizes.Size[] firsts,
+            RowSizes.Size[] seconds,
+            double rootOfWeight,
+            GramTable.CellSink sink,
+            Map<LinePair, ExactZeros.Zero> found) {
+        Block block = blocks.get(number);
+        return (i, j, value, pivots, fractional) -> {
+            double size = firsts[i].added() * seconds[j].added() * rootOfWeight;
+            if (size > 0 && Double.isFinite(size) && (value == 0 || SafeRange.cancels(value, size))) {
+                LinearColumn first = block.first()[i];
+                LinearColumn second = block.second()[j];
+                boolean firstVanishes = first.vanishesWithItsColumns(firsts[i].added());
+                boolean secondVanishes = second.vanishesWithItsColumns(seconds[j].added());
+                // A small constant that the script adds to a column is all that is left of such a zero.
+                if (value == 0 || (firstVanishes && first.level() != 0) || (secondVanishes && second.level() != 0)) {
+                    found.put(
+                            new LinePair(number, i, j),
+                            new ExactZeros.Zero(
+                                    block.needs(),
+                                    first,
+                                    second,
+                                    firstVanishes && secondVanishes,
+                                    cellOf(block, i, j),
+                                    size));
+                }
+            }
+            sink.add(i, j, value, pivots, fractional);
+        };
+    }
+
+    /** A zero is not believed under coefficients that could have kept the script's terms from vanishing. */
+    private void pour(Block block, Matrix cells, GramTable.CellSink sink) {
+        for (int i = 0; i < cells.rows(); i++) {
+            for (int j = 0; j < cells.cols(); j++) {
+                if (part == Part.WHOLE || i == j) {
+                    boolean inDoubt = cells.get(i, j) == 0
+                            && block.first()[i].slopes() * block.second()[j].slopes()
+                                    > GramTable.LARGEST_HARMLESS_SCALE;
+                    sink.add(i, j, inDoubt ? Double.NaN : cells.get(i, j), 0, false);
+                }
+            }
+        }
+    }
+}
