@@ -674,3 +674,5 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1841](1841-how-much-subtraction-gives.md) | How much subtraction gives |
 | [1845](1845-a-second-reading-of-the-service.md) | A second reading of spare copies, suspension and access |
 | [1846](1846-promises-that-changed.md) | Promises that changed |
+| [1930](1930-a-database-that-vanishes.md) | A database that vanishes |
+| [1931](1931-flags-that-did-not-help.md) | Flags that did not help, and what the burst still pays |
