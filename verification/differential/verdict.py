@@ -18,7 +18,7 @@ STABLE = 1e-12
 REORDERINGS = 6
 # Begins the names of a descent's own outputs. The errors of those beside it are measured, not proven.
 PROVEN_OUTPUT = "fit"
-# Names a last loss. Where the sites' ranges bound it, they do so against engines in double precision.
+# Names a last loss. Where the sites' ranges bound it, they do so against all engines in double precision.
 SCORED_OUTPUT = "scored"
 PRIVACY_CODES = ("TOO_FEW_ROWS", "ROW_DATA_RELEASE", "CROSS_SITE_ROWS")
 
@@ -116,9 +116,12 @@ def judge_proven(reference: Reference, outcome: Outcome) -> Verdict:
             if not error <= bound:
                 return Verdict(Kind.WRONG, True, f"{name} is {error:.1e} from extended precision, not {bound:.1e}")
         elif name == SCORED_OUTPUT:
-            answers = (reference.extended or {}, reference.double or {})
-            if not any(relative_error(outcome.outputs[name], each.get(name, np.nan)) <= bound for each in answers):
-                return Verdict(Kind.WRONG, True, f"{name} is over {bound:.1e} from NumPy and from extended precision")
+            exact, *engines = (
+                relative_error(outcome.outputs[name], (answer or {}).get(name, np.nan)) <= bound
+                for answer in (reference.extended, reference.double, *reference.reordered)
+            )
+            if not (exact or all(engines)):
+                return Verdict(Kind.WRONG, True, f"{name} is over {bound:.1e} from an engine and extended precision")
     kind, detail = _judge_result(reference, outcome.outputs)
     return Verdict(kind, kind != Kind.EXACT, detail)
 
