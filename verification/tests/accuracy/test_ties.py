@@ -104,12 +104,19 @@ def test_a_tie_that_is_not_followed_gets_an_answer_of_numpys(session, name):
             assert_numpy_agrees(outcome, script)
 
 
+def test_chaos_that_is_used_between_two_loops_is_refused(session):
+    script = f"""{OPENING}z = 0.3 + mean(w) / 10; for (i in 1:200) z = 3.99 * z * (1 - z)
+        out = 0.99749 - z; for (i in 1:60) out = tanh(3 * out)
+        write(as.matrix(out), "out1")"""
+    assert Cluster(session.folder).run(script, {}).code == "NUMERICALLY_UNSTABLE"
+
+
 @pytest.mark.parametrize(
     "script",
     [
         "out = 1 + 1000 * (sum(matrix(0.1, rows=100000, cols=1)) / 10000 - 1) + 0 * gap",
-        """z = 0.3 + mean(w) / 10; for (i in 1:200) z = 3.99 * z * (1 - z)
-        out = 0.99749 - z; for (i in 1:60) out = tanh(3 * out)""",
+        """z = 0.3 + mean(w) / 10; for (i in 1:200) { z = 3.99 * z * (1 - z); out = 0.99749 - z }
+        for (i in 1:60) out = tanh(3 * out)""",
         "out = rbind(as.matrix(1), as.matrix(gap))",
     ],
     ids=["a long sum of equal terms", "a result that chaos nearly always picks", "a small cell that is only rounding"],

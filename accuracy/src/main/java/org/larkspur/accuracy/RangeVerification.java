@@ -106,9 +106,11 @@ final class RangeVerification {
             ofOwn = rounding;
             return run.through(history.ofOwnRun());
         }
-        return rounding instanceof CentralRounding centre && centre.followsTheScript()
-                ? run.through(history.ofPerturbedRun(centre.amplification()))
-                : run;
+        if (rounding instanceof CentralRounding centre && centre.followsTheScript()) {
+            history.add(centre.loopResults());
+            return run.through(history.ofPerturbedRun(centre.amplification()));
+        }
+        return run;
     }
 
     /** The source, by way of which the noted aggregates count as the job's memory. */

@@ -51,10 +51,26 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
                 magnitudes[i] = 0;
             }
         }
-        return new Total(
-                new Matrix(first.rows(), first.cols(), sums),
-                magnitudes,
-                Optional.of(new Matrix(first.rows(), first.cols(), balances)).filter(sizes -> !sizes.isZero()));
+        return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes).withBalances(balances);
+    }
+
+    /**
+     * For a table, with the balances of fractions too. A cell's error drops out where it is read twice, as in
+     * {@code sum(x - mean(x))}, and nothing else tells the size of a column that was centred in its file.
+     */
+    public Total withAllBalances() {
+        double[] sizes = balances.map(whole -> whole.values().clone()).orElseGet(() -> new double[magnitudes.length]);
+        Arrays.setAll(sizes, i -> hasCancelled(i) ? magnitudes[i] : sizes[i]);
+        return withBalances(sizes);
+    }
+
+    private boolean hasCancelled(int cell) {
+        return Double.isFinite(magnitudes[cell]) && SafeRange.cancels(sum.values()[cell], magnitudes[cell]);
+    }
+
+    private Total withBalances(double[] sizes) {
+        Matrix shaped = new Matrix(sum.rows(), sum.cols(), sizes);
+        return new Total(sum, magnitudes, Optional.of(shaped).filter(any -> !any.isZero()));
     }
 
     /** A subnormal product is rounded otherwise if it is fused with its addition. */

@@ -14,6 +14,9 @@ public interface Demand {
     /** Whether it lies beyond a branch that is not decided yet, so that the script may never use it. */
     boolean speculative();
 
+    /** Hears, before the value, the likely size of the terms in each cell that has cancelled to a whole number. */
+    default void balanced(Matrix sizes) {}
+
     void supply(Matrix value);
 
     /** The script fails with this, at the demand's line, if it turns out to use the aggregate. */

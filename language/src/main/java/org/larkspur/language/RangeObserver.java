@@ -51,6 +51,11 @@ public interface RangeObserver {
         return byCells.get();
     }
 
+    /** What the perturbed runs had in place of a loop's result. See {@link Rounding#leavesLoop}. */
+    default List<Matrix> counterparts(Object instruction, Matrix value) {
+        return List.of();
+    }
+
     RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place);
 
     /** Hears of each output when the script ends. */

@@ -10,6 +10,7 @@ public sealed interface Reply {
     /**
      * For each sum of whole numbers that has cancelled, the likely size of its terms, and zero for the other cells. Such a sum
      * is exact, but its terms have rounded any fraction that the script added to them in a row. Only perturbed runs are told.
+     * A table tells the same of its sums of fractions.
      */
     default Optional<Matrix> balances() {
         return Optional.empty();

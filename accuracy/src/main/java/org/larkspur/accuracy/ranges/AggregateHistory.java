@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.LarkspurException;
@@ -37,12 +38,18 @@ public final class AggregateHistory {
 
     private final Map<Lineage, Entry> entries = new HashMap<>();
     private final Map<Kind, List<Entry>> turns = new HashMap<>();
-    private final Map<Kind, List<Early>> early = new HashMap<>();
+    private final Map<Kind, List<Perturbed>> early = new HashMap<>();
+    private final List<LoopResults> loopResults = new ArrayList<>();
     private long cells;
     private long earlyCells;
+    private long balancedCells;
 
-    /** A perturbed run's answer that came before the script's own. It may have needed a round trip fewer. */
-    private record Early(int turn, Matrix answer, double amplification) {}
+    /**
+     * A perturbed run's answer. It comes before the script's own if the run has needed a round trip fewer.
+     *
+     * @param balances see {@link Demand#balanced}
+     */
+    private record Perturbed(int turn, Matrix answer, Optional<Matrix> balances, double amplification) {}
 
     /** What the same aggregate has in common in all runs, and in all turns of a loop. */
     public record Kind(int line, int rows, int cols, int steps) {
@@ -79,6 +86,9 @@ public final class AggregateHistory {
         /** The cells that some run had negative. */
         private final BitSet negative = new BitSet(0);
 
+        /** The size of the terms that have cancelled in each cell, if a run was told of any. */
+        private Optional<Matrix> balances = Optional.empty();
+
         private int runs;
 
         Matrix answer() {
@@ -96,6 +106,16 @@ public final class AggregateHistory {
         double movedAtMost(int cell) {
             boolean hasFewDigits = moved(cell) > FEW_DIGITS * Math.abs(answer.values()[cell]);
             return hasFewDigits && runs <= 2 ? MARGIN_OF_ONE_DRAW * moved(cell) : moved(cell);
+        }
+
+        /** The size of a cell, or that of its terms if they have cancelled to a whole number. */
+        double sizeOfTerms(int cell) {
+            double size = Math.abs(answer.values()[cell]);
+            return balances.isPresent()
+                            && size == Math.rint(size)
+                            && balances.get().values()[cell] > size
+                    ? balances.get().values()[cell]
+                    : size;
         }
 
         boolean wasNegative(int cell) {
@@ -135,7 +155,9 @@ public final class AggregateHistory {
         entries.clear();
         turns.clear();
         early.clear();
+        loopResults.clear();
         earlyCells = 0;
+        balancedCells = 0;
         cells = 0;
         return demand -> {
             Fragment aggregate = demand.fragment();
@@ -152,25 +174,31 @@ public final class AggregateHistory {
                 earlier.add(entry);
             }
             cells += CELLS_OF_AN_ENTRY + (compared ? 2 * size : size);
-            return new Heard(demand, answer -> answered(kind, entry, answer), refusal -> entry.refusal = refusal);
+            return new Heard(demand, (answer, _) -> answered(kind, entry, answer), refusal -> entry.refusal = refusal);
         };
     }
 
     private void answered(Kind kind, Entry entry, Matrix answer) {
         entry.answer = answer;
-        for (Early one : Objects.requireNonNullElse(early.remove(kind), List.<Early>of())) {
+        for (Perturbed one : Objects.requireNonNullElse(early.remove(kind), List.<Perturbed>of())) {
             earlyCells -= one.answer.values().length;
-            compare(kind, one.turn, one.answer, one.amplification);
+            compare(kind, one);
         }
     }
 
-    private void compare(Kind kind, int turn, Matrix answer, double amplification) {
-        Optional<Entry> counterpart = counterpart(kind, turn, answer);
+    private void compare(Kind kind, Perturbed other) {
+        int size = other.answer.values().length;
+        Optional<Entry> counterpart = counterpart(kind, other.turn, other.answer);
         if (counterpart.isPresent()) {
-            counterpart.get().compare(answer, amplification);
-        } else if (turn < turnsCompared(answer.values().length) && earlyCells < MOST_CELLS / 4) {
-            early.computeIfAbsent(kind, _ -> new ArrayList<>()).add(new Early(turn, answer, amplification));
-            earlyCells += answer.values().length;
+            Entry entry = counterpart.get();
+            entry.compare(other.answer, other.amplification);
+            if (entry.balances.isEmpty() && other.balances.isPresent()) {
+                entry.balances = other.balances;
+                balancedCells += size;
+            }
+        } else if (other.turn < turnsCompared(size) && earlyCells < MOST_CELLS / 4) {
+            early.computeIfAbsent(kind, _ -> new ArrayList<>()).add(other);
+            earlyCells += size;
         }
     }
 
@@ -185,7 +213,10 @@ public final class AggregateHistory {
         return demand -> {
             Kind kind = Kind.of(demand.line(), demand.fragment());
             int turn = counts.merge(kind, 1, Integer::sum) - 1;
-            return new Heard(demand, answer -> compare(kind, turn, answer, amplification), _ -> {});
+            return new Heard(
+                    demand,
+                    (answer, balances) -> compare(kind, new Perturbed(turn, answer, balances, amplification)),
+                    _ -> {});
         };
     }
 
@@ -200,9 +231,24 @@ public final class AggregateHistory {
                 : own.stream().filter(entry -> entry.isNear(answer)).findFirst().or(() -> Optional.of(own.get(turn)));
     }
 
+    /** Takes in the loops of a perturbed run whose errors have their real size. */
+    public void add(LoopResults ofPerturbedRun) {
+        loopResults.add(ofPerturbedRun);
+    }
+
+    /** What those runs had in place of a loop's result. */
+    List<Matrix> counterparts(Object instruction, Matrix own) {
+        return loopResults.stream()
+                .flatMap(run -> run.counterpart(instruction, own).stream())
+                .toList();
+    }
+
     /** Its memory, in doubles. */
     public long cells() {
-        return cells + earlyCells;
+        return cells
+                + earlyCells
+                + balancedCells
+                + loopResults.stream().mapToLong(LoopResults::cells).sum();
     }
 
     /** Settles the demand as the script's own run had it settled. Returns false if that is not known. */
@@ -228,8 +274,18 @@ public final class AggregateHistory {
         return entries.get(aggregate.lineage());
     }
 
-    private record Heard(Demand demand, Consumer<Matrix> answered, Consumer<LarkspurException> refused)
-            implements Demand {
+    private static final class Heard implements Demand {
+        private final Demand demand;
+        private final BiConsumer<Matrix, Optional<Matrix>> answered;
+        private final Consumer<LarkspurException> refused;
+        private Optional<Matrix> balances = Optional.empty();
+
+        Heard(Demand demand, BiConsumer<Matrix, Optional<Matrix>> answered, Consumer<LarkspurException> refused) {
+            this.demand = demand;
+            this.answered = answered;
+            this.refused = refused;
+        }
+
         @Override
         public Fragment fragment() {
             return demand.fragment();
@@ -246,9 +302,15 @@ public final class AggregateHistory {
         }
 
         @Override
+        public void balanced(Matrix sizes) {
+            demand.balanced(sizes);
+            balances = Optional.of(sizes).filter(told -> WholeSums.areCheckedByCell(told) && !told.isZero());
+        }
+
+        @Override
         public void supply(Matrix value) {
             demand.supply(value);
-            answered.accept(value);
+            answered.accept(value, balances);
         }
 
         @Override

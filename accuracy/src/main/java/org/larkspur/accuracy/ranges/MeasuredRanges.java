@@ -128,6 +128,11 @@ public final class MeasuredRanges implements RangeObserver {
     }
 
     @Override
+    public List<Matrix> counterparts(Object instruction, Matrix value) {
+        return history.counterparts(instruction, value);
+    }
+
+    @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
         if (GateProbe.is(aggregate)) {
             return new RangedMatrix.Builder(answer).build();
@@ -141,7 +146,9 @@ public final class MeasuredRanges implements RangeObserver {
         }
         boolean late = place.restsOnLoop() && turns.nextIsLate();
         boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
-        Matrix allowance = allowance(entry, answer, kinked);
+        boolean hasFractions =
+                assumptions.kinksWholeSums() && assumptions.isRounded().test(aggregate.lineage());
+        Matrix allowance = allowance(entry, answer, kinked, hasFractions);
         Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
         boolean newNoise = recipe.isPresent() && place.restsOnLoop() && turns.hasNewNoiseIn(recipe.get());
@@ -174,7 +181,8 @@ public final class MeasuredRanges implements RangeObserver {
                 boolean inexact =
                         (rounds && value != Math.rint(value) && !broadcasts.isExactExtreme(aggregate, cell, value))
                                 || doubted;
-                radius = Math.max(radius, inexact ? SumRanges.MOST_PLACES * PLACE * Math.abs(value) : 0);
+                double size = doubted ? entry.sizeOfTerms(cell) : Math.abs(value);
+                radius = Math.max(radius, inexact ? SumRanges.MOST_PLACES * PLACE * size : 0);
                 boolean neverNegative =
                         (squares || (gram && cell % (answer.cols() + 1) == 0)) && !entry.wasNegative(cell);
                 double least = neverNegative ? 0 : Double.NEGATIVE_INFINITY;
@@ -255,10 +263,13 @@ public final class MeasuredRanges implements RangeObserver {
                 };
     }
 
-    private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer, boolean kinked) {
+    /** @param hasFractions whether its whole cells have been rounded, at the size of their terms */
+    private static Matrix allowance(AggregateHistory.Entry entry, Matrix answer, boolean kinked, boolean hasFractions) {
         return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
             double size = Math.abs(answer.get(row, col));
-            double measured = ALLOWED_PLACES * Math.max(entry.moved(row * answer.cols() + col), PLACE * size);
+            int cell = row * answer.cols() + col;
+            double place = PLACE * (hasFractions ? entry.sizeOfTerms(cell) : size);
+            double measured = ALLOWED_PLACES * Math.max(entry.moved(cell), place);
             return Double.isFinite(size)
                     ? Math.max(measured, kinked ? SMALL_KINK * size : 0)
                     : RangeCheck.ANY_FINITE_WIDTH;

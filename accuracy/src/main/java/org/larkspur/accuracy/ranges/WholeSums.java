@@ -16,7 +16,7 @@ import org.larkspur.kernels.ranges.Range;
 
 /**
  * A sum that is whole at every site is moved by no perturbed run. Yet its terms may be stored fractions, such as 0.1 in 400
- * rows, and then another engine's sum is not whole. Only the sites can tell.
+ * rows, and then another engine's sum is not whole. The same goes for a zero whose terms have cancelled. Only the sites can tell.
  */
 final class WholeSums {
     private static final int DEPTH = 5;
@@ -27,11 +27,12 @@ final class WholeSums {
     /** The allowance with which the sites confirm that the doubtful cells are exact. It is zero in those. */
     static Matrix allowance(Matrix answer, AggregateHistory.Entry entry) {
         return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
-            double value = answer.get(row, col);
-            boolean doubtful = value != 0
+            int cell = row * answer.cols() + col;
+            double value = answer.values()[cell];
+            boolean doubtful = entry.sizeOfTerms(cell) > 0
                     && value == Math.rint(value)
                     && RangeCheck.addsExactly(Math.abs(value))
-                    && entry.moved(row * answer.cols() + col) == 0;
+                    && entry.moved(cell) == 0;
             return doubtful ? 0 : RangeCheck.ANY_FINITE_WIDTH;
         });
     }
@@ -65,7 +66,7 @@ final class WholeSums {
         BroadcastRanges exact = new BroadcastRanges();
         int rows = allowance.rows();
         int cols = allowance.cols();
-        if (rows == 1 || cols == 1 || allowance.values().length <= MOST_CELLS_OF_A_TABLE) {
+        if (areCheckedByCell(allowance)) {
             return exact.checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
         }
         double[] ofColumns = new double[rows + cols];
@@ -78,6 +79,11 @@ final class WholeSums {
         }
         Fragment sums = new Fragment.Sums(aggregate.cohort(), RowExpr.concat(aggregate.operands()));
         return exact.checkOf(sums, RangeCheck.Scope.FULL, Matrix.row(ofColumns));
+    }
+
+    /** Only such a check tells a zero whose terms have cancelled from that of two columns which share no row. */
+    static boolean areCheckedByCell(Matrix aggregate) {
+        return aggregate.rows() == 1 || aggregate.cols() == 1 || aggregate.values().length <= MOST_CELLS_OF_A_TABLE;
     }
 
     private static boolean isWhole(RowExpr value, int depth) {

@@ -107,7 +107,7 @@ final class Combine {
         return new Combined.Tabled(
                 heaviest.leftPivot(),
                 heaviest.rightPivot(),
-                moments.symmetric() ? new Total(total.sum(), total.magnitudes()) : total);
+                moments.symmetric() ? new Total(total.sum(), total.magnitudes()) : total.withAllBalances());
     }
 
     /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */

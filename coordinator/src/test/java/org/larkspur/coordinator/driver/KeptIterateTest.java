@@ -8,10 +8,11 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
@@ -22,6 +23,7 @@ import org.larkspur.language.machine.Script;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
+import org.larkspur.testing.KnownIssue;
 
 /** Conjugate gradient has one place to end, but rounding decides the way there. */
 class KeptIterateTest {
@@ -42,10 +44,14 @@ class KeptIterateTest {
             share = sum(u * b) / sum(w * b)
             """;
 
-    private final Random random = new Random(11);
-    private final Scripts.Cell cell =
-            (_, col) -> random.nextGaussian() * Math.sqrt(col < 10 ? 3000 / Math.pow(1.7, col) : (col - 8) / 20.0);
-    private final MemoryConsortium consortium = new MemoryConsortium().atLenders("X", Scripts.table(40, cell));
+    private final MemoryConsortium consortium = new MemoryConsortium().atLenders("X", book(11));
+
+    private static Matrix book(int seed) {
+        Random random = new Random(seed);
+        Scripts.Cell cell =
+                (_, col) -> random.nextGaussian() * Math.sqrt(col < 10 ? 3000 / Math.pow(1.7, col) : (col - 8) / 20.0);
+        return Scripts.table(40, cell);
+    }
 
     @Test
     void aLoopThatHandsOnOnlyItsSolutionTakesFewerRuns() throws InterruptedException {
@@ -75,29 +81,44 @@ class KeptIterateTest {
     }
 
     /** A singular system leaves a cell to the way there, and every run may end above the cap. */
+    @ParameterizedTest
+    @ValueSource(strings = {"B = min(cap, share)", "B = min(1e20 * w[41, ], cap)", "B = mean(min(share + 0 * X, cap))"})
+    void aCapOnACellThatTheSystemLeavesOpenIsRefused(String use) {
+        withACapAmongThePossibleShares().assertFails(use, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     @Test
-    void aCapOnACellThatTheSystemLeavesOpenGivesTheResultOfSomeOrderOfTheRows() throws InterruptedException {
+    @KnownIssue("A2: a loop's result is given its measured range only outside all loops")
+    void soIsSuchACapInALaterLoop() {
+        withACapAmongThePossibleShares()
+                .assertFails("for (j in 40:41) B = min(1e20 * w[j, ], cap)", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B = min(w, 1)",
+                "B = sum(X %*% w > 0)",
+                "B = 1 + (sqrt(rr) < 1e-12)",
+                "B = 1 + (max(abs(A %*% w - b)) < 1e-9)"
+            })
+    void aRegularSystemMayBeCappedAndTested(String use) throws InterruptedException {
+        new Scripts(consortium, SHARE_AT_TURN_16).assertRight(use);
+    }
+
+    private Scripts withACapAmongThePossibleShares() {
         String singular = SHARE_AT_TURN_16
                 .replace("u = b", "A = rbind(cbind(A, 0 * b), matrix(0, 1, 41)); b = rbind(b, as.matrix(1e-20))")
                 .replace("if (k == 16) u = w", "")
                 .replace("sum(u * b) / sum(w * b)", "as.scalar(w[41, 1]) * 1e20");
-        Matrix rows = consortium.pooled(new DatasetName("X"));
+        Matrix rows = book(1);
         double[] shares = IntStream.range(0, 8)
                 .mapToObj(turn -> Scripts.table(40, (row, col) -> rows.get((row + 70 * turn) % rows.rows(), col)))
                 .map(reordered -> new Scripts(new MemoryConsortium().atLenders("X", reordered), singular))
                 .mapToDouble(pooled -> pooled.pooled("B = share").get(0, 0))
                 .sorted()
                 .toArray();
-        double cap = shares[1];
-
-        try {
-            assertThat(new Scripts(consortium, singular)
-                            .run("B = min(" + cap + ", share)")
-                            .values())
-                    .containsExactly(cap);
-        } catch (LarkspurException refusal) {
-            assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
-        }
+        return new Scripts(consortium, singular + "cap = " + shares[1] + "\n");
     }
 
     @Test

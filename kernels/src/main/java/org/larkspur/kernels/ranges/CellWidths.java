@@ -11,6 +11,9 @@ public final class CellWidths {
     /** A sum of many equal values may be some hundreds of last places off. A claim is three times its allowance. */
     private static final double LONG_SUM = 128 * Math.ulp(1.0);
 
+    /** Whole terms whose sizes add up to less at each of a thousand sites have one sum in every order. */
+    private static final double LARGEST_WHOLE = 0x1p43;
+
     private static final RangedMatrix ONE = RangedMatrix.exact(Matrix.scalar(1));
 
     /** For extremes 1 or -1, by which they all become maxima. Zero for sums. */
@@ -20,10 +23,11 @@ public final class CellWidths {
     private final boolean byShare;
     private final int cols;
 
-    /** Only for full ranges and shares: the total of the terms' sizes, and whether some term has many bits. */
+    /** Only for full ranges and shares: the total of the terms' sizes, and whether some term has many bits, or a fraction. */
     private final double[] sizes;
 
     private final boolean[] rounds;
+    private final boolean[] fractions;
 
     /** Only for full ranges of sums: the total of the terms as they were written, and what its additions have lost. */
     private final double[] sums;
@@ -52,6 +56,7 @@ public final class CellWidths {
         lower = new double[direction == 0 ? 0 : cols];
         sizes = new double[full || byShare ? upper.length : 0];
         rounds = new boolean[sizes.length];
+        fractions = new boolean[sizes.length];
         sums = new double[full && direction == 0 ? upper.length : 0];
         carries = new double[sums.length];
         lostRows = new boolean[fragment.resultRows()];
@@ -114,12 +119,17 @@ public final class CellWidths {
                             ? Math.abs(leftValue * rightValue)
                             : 0;
                     sizes[cell] += size;
+                    fractions[cell] |= size != Math.rint(size);
                     rounds[cell] |= reach != 0
-                            || !RangeCheck.addsExactly(size)
+                            || !addsExactly(cell, size)
                             || Math.fma(leftValue, rightValue, -(leftValue * rightValue)) != 0;
                 }
             }
         }
+    }
+
+    private boolean addsExactly(int cell, double size) {
+        return fractions[cell] ? RangeCheck.addsExactly(size) : size < LARGEST_WHOLE;
     }
 
     private void addToSum(int cell, double term) {
@@ -164,6 +174,7 @@ public final class CellWidths {
         for (int cell = 0; cell < sizes.length; cell++) {
             sizes[cell] += other.sizes[cell];
             rounds[cell] |= other.rounds[cell];
+            fractions[cell] |= other.fractions[cell];
         }
         for (int cell = 0; cell < sums.length; cell++) {
             addToSum(cell, other.sums[cell]);
@@ -183,7 +194,7 @@ public final class CellWidths {
         double[] allowed = allowance.values();
         for (int cell = 0; cell < upper.length; cell++) {
             double width = direction == 0 ? upper[cell] : new Range(lower[cell], upper[cell]).width();
-            if (full && direction == 0 && (rounds[cell] || !RangeCheck.addsExactly(sizes[cell]))) {
+            if (full && direction == 0 && (rounds[cell] || !addsExactly(cell, sizes[cell]))) {
                 width += LONG_SUM * Math.max(sizes[cell], Double.MIN_NORMAL);
             }
             if (!(width <= coarse(allowed[allowed.length == 1 ? 0 : cell]) * (byShare ? sizes[cell] : 1))

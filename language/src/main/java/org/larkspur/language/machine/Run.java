@@ -185,9 +185,11 @@ sealed class Run implements Execution permits RehearsedRun {
                 atBackEdge = next instanceof Instruction.Repeat loop
                         && !machine.isInLapply()
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
+                boolean inLoop = machine.isInLoop();
                 graph.at(machine.line());
+                graph.runs(next, inLoop);
                 if (graph.ranges().isPresent()) {
-                    graph.ranges().get().at(next, machine.isInLoop(), next instanceof Instruction.Repeat, operands);
+                    graph.ranges().get().at(next, inLoop, next instanceof Instruction.Repeat, operands);
                 }
                 graph.meter().instruction();
                 if (next instanceof Instruction.Branch branch) {

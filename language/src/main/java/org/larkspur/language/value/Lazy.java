@@ -65,6 +65,9 @@ public final class Lazy<T> {
 
     int sweep;
 
+    /** The instruction that made it, if that was in a loop. */
+    Object loopInstruction;
+
     /** Only in a run that carries ranges. */
     RangeTracker.Track track;
 

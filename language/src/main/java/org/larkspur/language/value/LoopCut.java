@@ -1,13 +1,17 @@
 package org.larkspur.language.value;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
 
 /**
  * Cuts back the ranges of what one instruction computes in a loop, which would otherwise grow without bound. A residual that
  * sinks into rounding is cut like any value, so that a loop may run past convergence. But a value that has been nothing but
- * rounding in every turn is not given digits that it never had.
+ * rounding in every turn is not given digits that it never had. After the loop, a result gets back as much of its range as the
+ * perturbed runs have measured.
  */
 final class LoopCut {
     /** A kink under this share of a value's largest cell is forgotten at the end of a turn. */
@@ -16,11 +20,25 @@ final class LoopCut {
     private static final double KEPT = 0x1p-44;
     private static final double KEPT_OF_NOISE = 64;
 
+    /** Another engine's result may be this many times further off than the perturbed runs' were. */
+    private static final double MARGIN = 8;
+
+    /** A value that ends under this share of its peak is taken for a residual or a step. */
+    private static final double DIED_AWAY = 1.0 / 64;
+
+    private final Function<Matrix, List<Matrix>> counterparts;
     private boolean hadDigits;
     private double firstRadius;
+    private double peak;
+
+    /** @param counterparts gives what the perturbed runs had in place of a result */
+    LoopCut(Function<Matrix, List<Matrix>> counterparts) {
+        this.counterparts = counterparts;
+    }
 
     /** Hears of each rounded value that the instruction computes. */
     void note(RangedMatrix ranges) {
+        peak = Math.max(peak, largestOf(ranges.value().values()));
         hadDigits = hadDigits || !ranges.isNoise();
         if (!hadDigits && firstRadius == 0) {
             firstRadius =
@@ -30,11 +48,7 @@ final class LoopCut {
 
     RangedMatrix of(RangedMatrix ranges) {
         double[] values = ranges.value().values();
-        double largest = Arrays.stream(values)
-                .filter(Double::isFinite)
-                .map(Math::abs)
-                .max()
-                .orElse(0);
+        double largest = largestOf(values);
         RangedMatrix.Builder cut = new RangedMatrix.Builder(ranges.value());
         for (int cell = 0; cell < values.length; cell++) {
             Range full = ranges.full().get(cell);
@@ -51,5 +65,39 @@ final class LoopCut {
             }
         }
         return cut.build().withNames(ranges.names());
+    }
+
+    /**
+     * The ranges as wide as the runs have drifted, or the same object if they are so already. A residual is left alone: it
+     * differs from run to run, yet each run has it under the bound that ended the loop.
+     */
+    RangedMatrix afterLoop(RangedMatrix ranges) {
+        double[] values = ranges.value().values();
+        if (largestOf(values) < DIED_AWAY * peak) {
+            return ranges;
+        }
+        double[] low = ranges.full().low().clone();
+        double[] high = ranges.full().high().clone();
+        for (Matrix other : counterparts.apply(ranges.value())) {
+            for (int cell = 0; cell < values.length; cell++) {
+                double reach = MARGIN * Math.abs(other.values()[cell] - values[cell]);
+                if (low[cell] < high[cell] && Double.isFinite(reach)) {
+                    low[cell] = Math.min(low[cell], values[cell] - reach);
+                    high[cell] = Math.max(high[cell], values[cell] + reach);
+                }
+            }
+        }
+        return Arrays.equals(low, ranges.full().low())
+                        && Arrays.equals(high, ranges.full().high())
+                ? ranges
+                : new RangedMatrix(ranges.value(), new RangedMatrix.Ends(low, high), ranges.kink(), ranges.names());
+    }
+
+    private static double largestOf(double[] values) {
+        double largest = 0;
+        for (double value : values) {
+            largest = Double.isFinite(value) ? Math.max(largest, Math.abs(value)) : largest;
+        }
+        return largest;
     }
 }

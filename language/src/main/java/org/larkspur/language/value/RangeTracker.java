@@ -60,6 +60,7 @@ public final class RangeTracker {
         private RangedMatrix ranges;
 
         private RangedMatrix cut;
+        private RangedMatrix afterLoop;
 
         /** Samples of the errors in its ranges. Null unless the observer wants them, and they are related to any others. */
         private Matrix errors;
@@ -101,6 +102,10 @@ public final class RangeTracker {
         }
 
         private RangedMatrix seenBy(Track user) {
+            if (restsOnLoop && !user.inLoop) {
+                afterLoop = afterLoop == null ? loopCut.afterLoop(ranges) : afterLoop;
+                return afterLoop;
+            }
             if (!restsOnLoop || turn == user.turn || !isCarriedTo(user)) {
                 return ranges;
             }
@@ -142,7 +147,9 @@ public final class RangeTracker {
     }
 
     Track newTrack() {
-        LoopCut cut = inLoop ? cuts.computeIfAbsent(instruction, _ -> new LoopCut()) : null;
+        LoopCut cut = inLoop
+                ? cuts.computeIfAbsent(instruction, each -> new LoopCut(value -> observer.counterparts(each, value)))
+                : null;
         return new Track(instruction, operands, cut, loops, turn, mix(0, ++seeds));
     }
 

@@ -149,13 +149,6 @@ public final class SplitTerms {
         whole.supply(new Matrix(rows, cols, cells));
     }
 
-    /** If the demand is one of the terms, notes the size of the whole numbers that have balanced in each of its cells. */
-    public static void noteBalances(Demand demand, Matrix sizes) {
-        if (demand instanceof Part part) {
-            part.balances = Optional.of(sizes);
-        }
-    }
-
     /**
      * A sum of aggregates under a run's rounding. Equal ones are perturbed alike, though their rows need not have been equal.
      *
@@ -219,6 +212,11 @@ public final class SplitTerms {
         @Override
         public boolean speculative() {
             return whole.speculative();
+        }
+
+        @Override
+        public void balanced(Matrix sizes) {
+            balances = Optional.of(sizes);
         }
 
         @Override
