@@ -56,6 +56,13 @@ record TableAppender(
         }
         List<Part> parts = new ArrayList<>();
         for (Addition addition : additions) {
+            if (addition.isAmbiguousAmong(additions)) {
+                DatasetName dataset = addition.served().dataset();
+                throw new ImportException(
+                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. To add them once more, put them in one folder with the new rows of a dataset that they line up with, or %s"
+                                        .formatted(dataset, WHOLE))
+                        .in(files.get(dataset));
+            }
             parts.add(addition.isRepeatedAmong(additions) ? addition.served() : append(addition));
         }
         return parts;
@@ -69,6 +76,13 @@ record TableAppender(
          */
         boolean isRepeatedAmong(List<Addition> folder) {
             return seen && (old.hasKeys() || folder.stream().noneMatch(this::lagsBehind));
+        }
+
+        /** Rows without keys that were seen are surely old only if another dataset in the folder is catching up with them. */
+        boolean isAmbiguousAmong(List<Addition> folder) {
+            return !old.hasKeys()
+                    && isRepeatedAmong(folder)
+                    && folder.stream().noneMatch(other -> !other.old.hasKeys() && other.lagsBehind(this));
         }
 
         private boolean lagsBehind(Addition other) {
@@ -189,7 +203,7 @@ record TableAppender(
         return taken > 0;
     }
 
-    /** Rows without keys may well repeat others. They are taken for a repeated append only if the dataset once grew by exactly them. */
+    /** Rows without keys may well repeat others. They may be a repeated append only if the dataset once grew by exactly them. */
     private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
         Set<Long> lengths = archive.history().stream()
                 .filter(part -> part.dataset().equals(dataset))

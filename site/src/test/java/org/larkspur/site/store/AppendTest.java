@@ -119,13 +119,13 @@ class AppendTest {
     }
 
     @Test
-    void rowsWithoutKeysGoToTheEndAndAreARepeatOnlyIfTheyOnceCameTogether() throws IOException {
+    void rowsWithoutKeysGoToTheEndAndAreRefusedOnlyIfTheyOnceCameTogether() throws IOException {
         try (SiteStore store = open(csv("a,b", 0, 100, "1,%d"))) {
             Path likeTheLast = csv("a,b", 40, 100, "1,%d");
             store.append(likeTheLast);
-            DataVersion grown = store.append(csv("b,a", 0, 70, "%d,2")).version();
+            store.append(csv("b,a", 0, 70, "%d,2"));
 
-            assertThat(store.append(likeTheLast).version()).isEqualTo(grown);
+            assertRefused(store, likeTheLast, "loans.csv: these very rows were added to 'loans' before");
             double[] cells = store.current().tables().get(Disks.LOANS).block(0).toArray(ValueLayout.JAVA_DOUBLE);
             assertThat(cells).hasSize(2 * 230).endsWith(2, 69).containsSequence(1, 99, 1, 40);
             assertRefused(store, csv("key,a,b", 0, 60, "%d,1,1"), "it has a column 'key', unlike");
@@ -139,14 +139,17 @@ class AppendTest {
         try (SiteStore store = open(withLabels(csv("a,b", 0, 100, "1,%d"), 100))) {
             store.append(withLabels(csv("a,b", 100, 160, "1,%d"), 60));
             Path february = withLabels(csv("a,b", 160, 220, "1,%d"), 60);
-            DataVersion grown = store.append(february).version();
+            store.append(february);
             assertThat(store.current().tables().values())
                     .extracting(Table::rows)
                     .containsExactly(220L, 220L);
-            assertThat(store.append(february).version()).isEqualTo(grown);
+            assertRefused(store, february, "If you are repeating that append, it has succeeded");
 
             Path labelsForgotten = csv("a,b", 220, 280, "1,%d");
             store.append(labelsForgotten);
+            Path labelsAlone = withLabels(csv("a,b", 0, 60, "1,%d"), 60);
+            Files.delete(labelsAlone.resolve("loans.csv"));
+            assertRefused(store, labelsAlone, "put them in one folder with the new rows of a dataset");
             store.append(withLabels(labelsForgotten, 60));
             assertThat(store.current().tables().values())
                     .extracting(Table::rows)
