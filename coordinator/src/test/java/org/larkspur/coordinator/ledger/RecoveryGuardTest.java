@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.testing.KnownIssue;
 
 class RecoveryGuardTest {
     @TempDir
@@ -91,6 +93,21 @@ class RecoveryGuardTest {
         recoveryGuard.hear(List.of(unaware, new PeerReport(at(5, 5, 107), 0, witnessed)), 2);
         assertThat(recoveryGuard.isOver()).isFalse();
         assertThat(mark.revision()).isGreaterThan(witnessed);
+    }
+
+    @Test
+    @KnownIssue("L15: a machine that is restored with its mark votes, if the only peer that knows better is down")
+    void aMachineThatWasRolledBackWholeDoesNotVote() throws IOException {
+        byte[] backup = Files.readAllBytes(folder.resolve(HighWaterMark.FILE));
+        witnessed = mark.revision();
+        disk = at(5, 5, 107);
+        recoveryGuard.advanceMark();
+
+        disk = at(5, 5, 100);
+        Files.write(folder.resolve(HighWaterMark.FILE), backup);
+        restart();
+
+        assertThat(recoveryGuard.mayVote(vote(6))).isFalse();
     }
 
     private void restart() throws IOException {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 class SubtotalsTest {
     private final Random random = new Random(1);
@@ -166,6 +167,16 @@ class SubtotalsTest {
         IntFunction<String> cells = row -> "0.05," + (row % 10 > 0 ? 0 : row % 60 == 50 ? 5 : 1);
         Export.write(folder.resolve("loans.csv"), Export.lines("rate,late", 120, cells));
         assertThat(Export.in(folder).rows()).hasSize(120);
+    }
+
+    @Test
+    @KnownIssue("L16: subtotals that chance could explain are imported as rows")
+    void twoSubtotalsAmongRoundAmountsStopTheImport() {
+        List<Double> cells =
+                new ArrayList<>(random.ints(500, 1, 60).mapToObj(i -> 500.0 * i).toList());
+        cells.add(230, sum(cells.subList(200, 230)));
+        cells.add(261, sum(cells.subList(231, 261)));
+        assertRefusedAt(232, cells);
     }
 
     @Test
