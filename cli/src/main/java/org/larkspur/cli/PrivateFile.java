@@ -33,7 +33,7 @@ public final class PrivateFile {
     }
 
     private static void write(Path file, String text, boolean keepAccess) throws IOException {
-        Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
+        Path folder = Durable.createFolder(file.toAbsolutePath().getParent());
         Path draft = Files.createTempFile(folder, "." + file.getFileName(), null);
         try {
             Files.writeString(draft, text);

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.cli.PrivateFile;
+import org.larkspur.protocol.disk.Durable;
 
 /** The coordinators' list of analysts. It holds each token's hash, so that reading it gives nobody access. */
 public record TokenFile(Path file) {
@@ -55,7 +56,7 @@ public record TokenFile(Path file) {
      */
     private static synchronized int change(Path file, Consumer<List<String>> edit) throws IOException {
         Path target = Files.exists(file) || Files.isSymbolicLink(file) ? file.toRealPath() : file.toAbsolutePath();
-        Path lockFile = Files.createDirectories(target.getParent()).resolve("." + target.getFileName() + ".lock");
+        Path lockFile = Durable.createFolder(target.getParent()).resolve("." + target.getFileName() + ".lock");
         try (FileChannel lock = FileChannel.open(
                 lockFile,
                 Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS),

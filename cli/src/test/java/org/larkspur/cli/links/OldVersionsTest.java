@@ -7,6 +7,7 @@ import static org.larkspur.cli.links.Questions.SUBMISSION;
 import static org.larkspur.cli.links.Questions.firstColumnOf;
 import static org.larkspur.cli.links.Questions.scalar;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +24,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
+import org.larkspur.testing.Syncs;
 
 /** A site does not take the coordinator's word that a job is a repeat. */
 @Timeout(120)
@@ -52,6 +55,19 @@ class OldVersionsTest {
             }
             assertThat(world.ask(open(world, "again", claim(analyst, script, args, first)), firstColumnOf(LOANS)))
                     .containsExactly(scalar(TestSite.sum(0, 0)), scalar(TestSite.sum(0, 0)));
+        }
+    }
+
+    @Test
+    void aJobIsNotedOnTheDiskBeforeItGetsAnAnswer(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            List<Path> synced = Syncs.during(() -> world.ask(world.open("first", LOANS), firstColumnOf(LOANS)));
+
+            try (Stream<Path> files = Files.walk(root)) {
+                assertThat(files.filter(file -> file.toString().contains("served-jobs")))
+                        .anyMatch(Files::isRegularFile)
+                        .isSubsetOf(synced);
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.identity.SigningRequest;
+import org.larkspur.testing.Syncs;
 
 class EnrolmentTest {
     @TempDir
@@ -45,6 +46,17 @@ class EnrolmentTest {
         assertThat(credentials.identity()).isEqualTo(new Identity("bank", Role.SITE));
         assertThat(credentials.certificate().getPublicKey())
                 .isEqualTo(SigningRequest.read(request).key());
+    }
+
+    @Test
+    void keysAndCertificatesAreOnTheDiskWhenTheCommandReturns() throws Exception {
+        Path other = scratch.resolve("other");
+        assertThat(Syncs.during(
+                        () -> Invocation.of("authority", "create", other).succeeded()))
+                .contains(other.resolve("ca-key.pem"), other.resolve("ca.pem"), other, scratch);
+        assertThat(Syncs.during(() -> Invocation.of("enrol", "request", "bank", "--keys", other)
+                        .succeeded()))
+                .contains(other.resolve("key.pem"), other.resolve(SigningRequest.FILE), other);
     }
 
     @Test

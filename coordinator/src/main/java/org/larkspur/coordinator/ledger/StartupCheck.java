@@ -202,6 +202,8 @@ final class StartupCheck {
         // Ratis finds a segment by its name, which a crash may have left untrue.
         for (LogSegment segment : stored.continuing()) {
             cutAfterSoundEntries(segment);
+            // Ratis takes all that it reads for durable, but a killed process may have left it in the page cache only.
+            Durable.sync(segment.file());
             boolean isLast = segment == stored.continuing().getLast();
             Path named = folder.log().resolve(isLast ? segment.openName() : segment.closedName());
             if (!named.equals(segment.file()) && !(isLast && segment.whole())) {
@@ -218,7 +220,7 @@ final class StartupCheck {
     private static void cutAfterSoundEntries(LogSegment segment) throws IOException {
         if (Files.size(segment.file()) > segment.soundBytes()) {
             try (FileChannel file = FileChannel.open(segment.file(), WRITE)) {
-                file.truncate(segment.soundBytes()).force(true);
+                file.truncate(segment.soundBytes());
             }
         }
     }

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.testing.Syncs;
 
 class StartupCheckTest {
     private static final Credentials CREDENTIALS =
@@ -54,6 +55,13 @@ class StartupCheckTest {
 
         assertThat(check(3, 14)).containsExactly("log_5-12", "log_13-14");
         assertThat(aside()).isEmpty();
+    }
+
+    @Test
+    void entriesThatAKilledProcessWroteAreSyncedBeforeTheyCount() throws Exception {
+        files.segment(2, 5, 12, true);
+
+        assertThat(Syncs.during(() -> check(2, 11))).contains(folder.log().resolve("log_5-12"));
     }
 
     @Test

@@ -3,7 +3,6 @@ package org.larkspur.protocol.identity;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -85,7 +84,7 @@ public final class Authority {
     }
 
     public void save(Path folder) throws IOException {
-        Files.createDirectories(folder);
+        Durable.createFolder(folder);
         Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
         Pem.write(folder.resolve(KEY_FILE), key);
     }
@@ -112,7 +111,7 @@ public final class Authority {
         if (node.role() == Role.SITE && !hosts.isEmpty()) {
             throw new IOException("a site's certificate names no host; --host is for coordinators");
         }
-        Files.createDirectories(folder);
+        Durable.createFolder(folder);
         Pem.write(folder.resolve(Credentials.CERTIFICATE_FILE), certify(node, hosts, request.key()));
         Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
     }

@@ -1,7 +1,6 @@
 package org.larkspur.protocol.identity;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import org.larkspur.protocol.disk.Durable;
 
 /** What a node needs to prove who it is, and to check who others are. On disk it is a folder of three PEM files. */
 public record Credentials(Trust trust, X509Certificate certificate, PrivateKey key) {
@@ -32,7 +32,7 @@ public record Credentials(Trust trust, X509Certificate certificate, PrivateKey k
     }
 
     public void save(Path folder) throws IOException {
-        Files.createDirectories(folder);
+        Durable.createFolder(folder);
         Pem.write(folder.resolve(AUTHORITY_FILE), authority());
         Pem.write(folder.resolve(CERTIFICATE_FILE), certificate);
         Pem.write(folder.resolve(KEY_FILE), key);

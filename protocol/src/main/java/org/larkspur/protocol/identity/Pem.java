@@ -13,6 +13,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import org.larkspur.protocol.disk.Durable;
 
 /** Certificates and PKCS #8 keys as PEM files. */
 final class Pem {
@@ -51,7 +52,7 @@ final class Pem {
 
     static void write(Path file, X509Certificate certificate) throws IOException {
         try {
-            Files.writeString(file, armour("CERTIFICATE", certificate.getEncoded()));
+            write(file, "CERTIFICATE", certificate.getEncoded());
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot encode the certificate for " + file, e);
         }
@@ -61,7 +62,13 @@ final class Pem {
     static void write(Path file, PrivateKey key) throws IOException {
         Files.deleteIfExists(file);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, armour("PRIVATE KEY", key.getEncoded()));
+        write(file, "PRIVATE KEY", key.getEncoded());
+    }
+
+    /** Writes in place, so that the file keeps its owner and mode, and returns once it is on the disk. */
+    static void write(Path file, String label, byte[] der) throws IOException {
+        Durable.sync(Files.writeString(file, armour(label, der)));
+        Durable.sync(file.toAbsolutePath().getParent());
     }
 
     static String armour(String label, byte[] der) {

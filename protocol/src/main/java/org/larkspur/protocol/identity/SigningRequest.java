@@ -21,6 +21,7 @@ import org.bouncycastle.pkcs.jcajce.JcaPKCS10CertificationRequest;
 import org.bouncycastle.pkcs.jcajce.JcaPKCS10CertificationRequestBuilder;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.protocol.disk.Durable;
 
 /** A PKCS #10 request, by which a node is enrolled without its private key ever leaving it. */
 public record SigningRequest(String name, PublicKey key) {
@@ -33,9 +34,9 @@ public record SigningRequest(String name, PublicKey key) {
             PKCS10CertificationRequest request = new JcaPKCS10CertificationRequestBuilder(
                             new X500NameBuilder().addRDN(BCStyle.CN, name).build(), keys.getPublic())
                     .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
-            Files.createDirectories(folder);
+            Durable.createFolder(folder);
             Pem.write(folder.resolve(Credentials.KEY_FILE), keys.getPrivate());
-            Files.writeString(folder.resolve(FILE), Pem.armour("CERTIFICATE REQUEST", request.getEncoded()));
+            Pem.write(folder.resolve(FILE), "CERTIFICATE REQUEST", request.getEncoded());
             return new SigningRequest(name, keys.getPublic());
         } catch (OperatorCreationException e) {
             throw new IllegalStateException("cannot sign a request", e);

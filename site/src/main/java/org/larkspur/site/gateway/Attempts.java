@@ -118,6 +118,10 @@ final class Attempts {
         return suspects;
     }
 
+    ServedJobs served() {
+        return served;
+    }
+
     SitePolicy policy() {
         return policy.current();
     }

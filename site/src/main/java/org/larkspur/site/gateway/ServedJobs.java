@@ -7,12 +7,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.OrphanedFiles;
 import org.slf4j.Logger;
@@ -21,10 +28,14 @@ import org.slf4j.LoggerFactory;
 /**
  * The jobs that each version served while it was current. An old version serves only those again, or analysts could subtract
  * one version from another at will. A version has a folder, each analyst's script and arguments a file, and each job a line.
- * Nothing is synced: a line that is lost costs a repeat, and never admits one.
+ * A line is synced while the job's first step is on its way. One that cannot be written costs a repeat, and never admits one.
  */
 final class ServedJobs {
     private static final Logger LOG = LoggerFactory.getLogger(ServedJobs.class);
+
+    /** A file system merges the syncs that come at once, so a burst of jobs does not wait for one after another. */
+    private static final Executor SYNCERS = Executors.newFixedThreadPool(
+            8, Thread.ofPlatform().name("served-jobs").daemon().factory());
 
     /** @param id for a repeat, that of the job that it repeats */
     record Job(JobId id, List<SiteId> sites) {
@@ -34,6 +45,7 @@ final class ServedJobs {
     }
 
     private final Path folder;
+    private final Map<JobId, CompletableFuture<Void>> syncing = new ConcurrentHashMap<>();
 
     ServedJobs(Path markFolder) {
         this.folder = markFolder.resolve("served-jobs");
@@ -42,10 +54,27 @@ final class ServedJobs {
     void note(DataVersion version, AnalystId analyst, JobScript script, Job job) {
         Path file = fileOf(version, analyst, script);
         try {
-            Files.createDirectories(file.getParent());
+            Durable.createFolder(file.getParent());
             Files.writeString(file, job.line(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> sync(file, job), SYNCERS);
+            syncing.put(job.id(), synced);
+            var _ = synced.whenComplete((_, _) -> syncing.remove(job.id(), synced));
         } catch (IOException e) {
             LOG.warn("job {}: it cannot be repeated after the next publication: {}", job.id(), e.toString());
+        }
+    }
+
+    /** Returns once the job's line, if it has one, would outlast a loss of power. */
+    void awaitSync(JobId job) {
+        Optional.ofNullable(syncing.get(job)).ifPresent(CompletableFuture::join);
+    }
+
+    private void sync(Path file, Job job) {
+        try {
+            Durable.sync(file);
+            Durable.sync(file.getParent());
+        } catch (IOException e) {
+            LOG.warn("job {}: it may not be repeatable after a loss of power: {}", job.id(), e.toString());
         }
     }
 

@@ -76,6 +76,7 @@ final class Steps {
             refusals.refuse(purpose, barred ? Refusal.TOO_LARGE : Refusal.MALFORMED);
             return;
         }
+        attempts.served().awaitSync(purpose.stamp().attempt().job());
         Work work = decoded.get().work();
         Optional<Refusal> objection = masked.objectionTo(step, purpose, work);
         if (objection.isPresent()) {
