@@ -4,11 +4,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 
-/** A table of moments, and what may leave of it. The whole table serves {@link KeptProduct}s, and never leaves the gate. */
+/** A table of moments, and what may leave of it. The whole table serves {@link KeptProduct}s, and never leaves the site. */
 public final class AuditedTable {
     final MomentTable table;
     final WeightProfile weights;
@@ -63,6 +64,15 @@ public final class AuditedTable {
                 rightSide,
                 weights,
                 new Matrix(table.cells().rows(), table.cells().cols(), cells));
+    }
+
+    /** For a {@link KeptProduct} on one thread. It gives a row of the whole table, in an array that lasts until the next call. */
+    public IntFunction<double[]> rowReader() {
+        double[] row = new double[table.cells().cols()];
+        return index -> {
+            System.arraycopy(table.cells().values(), index * row.length, row, 0, row.length);
+            return row;
+        };
     }
 
     public Cleared release() {

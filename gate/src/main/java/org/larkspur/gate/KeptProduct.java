@@ -13,7 +13,7 @@ import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
 
 /**
- * Answers a {@link Fragment.KeptGramProduct} from the whole table of the dataset that its sides are views of, and has
+ * Answers a {@link Fragment.KeptGramProduct} from the whole table of the columns that its sides are views of, and has
  * the gate judge it by its real terms on the table's {@link AuditSample}.
  *
  * <p>The value equals that of a pass up to rounding if the views are faithful, the table is in the safe range, and the
@@ -23,19 +23,31 @@ public final class KeptProduct {
     /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
     private static final double MOST_CANCELLATION = 1e5;
 
-    /** A left column as the gate looks at it. One that is shifted is looked at both with its shift and without. */
+    /** A left column as the gate looks at it. */
     private record Probe(int col, double shift) {}
 
-    private final AuditedTable whole;
+    private final TableOutline whole;
+    private final IntFunction<double[]> tableRows;
     private final AuditSample auditSample;
     private final IntFunction<double[]> rows;
     private final ColumnView left;
     private final int[] leftCols;
     private final Probe[] probes;
 
-    /** @param rows the cells of the sample's row at an index */
-    public KeptProduct(AuditedTable whole, AuditSample auditSample, IntFunction<double[]> rows, ColumnView left) {
+    /**
+     * @param tableRows as {@link AuditedTable#rowReader} gives them
+     * @param rows the cells of the sample's row at an index
+     * @param stored whether the table's columns are a dataset's own. As in a pass, those are also judged without their shifts
+     */
+    public KeptProduct(
+            TableOutline whole,
+            IntFunction<double[]> tableRows,
+            AuditSample auditSample,
+            IntFunction<double[]> rows,
+            ColumnView left,
+            boolean stored) {
         this.whole = whole;
+        this.tableRows = tableRows;
         this.auditSample = auditSample;
         this.rows = rows;
         this.left = left;
@@ -45,7 +57,9 @@ public final class KeptProduct {
                 .toArray();
         Set<Probe> looks = new LinkedHashSet<>();
         for (int k = 0; k < leftCols.length; k++) {
-            looks.add(new Probe(leftCols[k], 0));
+            if (stored) {
+                looks.add(new Probe(leftCols[k], 0));
+            }
             looks.add(new Probe(leftCols[k], left.shifts()[k] + 0.0));
         }
         looks.add(new Probe(ones, 0));
@@ -61,7 +75,7 @@ public final class KeptProduct {
         double[] product = new double[left.cols() * factor.cols()];
         List<SampleAudit> audits = new ArrayList<>();
         for (int c = 0; c < factor.cols(); c++) {
-            ProductCoefficients form = new ProductCoefficients(whole.table, right, factor, c);
+            ProductCoefficients form = new ProductCoefficients(whole, tableRows, right, factor, c);
             // In the columns' own units a huge one would hide what cancels in the others, so they are also
             // standardized.
             if (cancels(form, k -> left.scales()[k])

@@ -1,9 +1,8 @@
 package org.larkspur.gate;
 
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntFunction;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.gate.view.ColumnView;
 
 /**
@@ -15,17 +14,18 @@ final class ProductCoefficients {
     /** Rounding in the table, relative to the magnitudes that are added up, with a wide margin. */
     private static final double NOISE = 1e-12;
 
-    private final Matrix cells;
+    private final double[] diagonal;
     private final double[] pivots;
     private final double[] coefficients;
     private final int[] used;
     private final double[] products;
     private final double[] magnitudes;
 
-    ProductCoefficients(MomentTable table, ColumnView view, Matrix factor, int factorCol) {
-        cells = table.cells();
-        pivots = Arrays.copyOf(table.leftPivot().values(), cells.rows());
-        coefficients = new double[cells.rows()];
+    ProductCoefficients(
+            TableOutline table, IntFunction<double[]> tableRows, ColumnView view, Matrix factor, int factorCol) {
+        diagonal = table.diagonal;
+        pivots = table.pivots;
+        coefficients = new double[pivots.length];
         int ones = coefficients.length - 1;
         BitSet read = new BitSet();
         read.set(ones);
@@ -41,19 +41,16 @@ final class ProductCoefficients {
             }
         }
         used = read.stream().toArray();
-        products = new double[cells.rows()];
-        magnitudes = new double[cells.rows()];
+        products = new double[pivots.length];
+        magnitudes = new double[pivots.length];
         for (int col : used) {
-            addTableRow(col);
+            addTableRow(tableRows.apply(col), coefficients[col]);
         }
     }
 
-    private void addTableRow(int col) {
-        double[] values = cells.values();
-        int start = col * products.length;
-        double coefficient = coefficients[col];
+    private void addTableRow(double[] row, double coefficient) {
         for (int other = 0; other < products.length; other++) {
-            double term = coefficient * values[start + other];
+            double term = coefficient * row[other];
             products[other] += term;
             magnitudes[other] += Math.abs(term);
         }
@@ -76,8 +73,8 @@ final class ProductCoefficients {
 
     /** The scale that gives {@code x[col] - shift} a norm of about one, or zero for a column of zeros. */
     double inverseNorm(int col, double shift) {
-        double norm = Math.sqrt(Math.abs(cells.get(col, col)))
-                + Math.abs(pivots[col] - shift) * Math.sqrt(Math.abs(cells.get(ones(), ones())));
+        double norm = Math.sqrt(Math.abs(diagonal[col]))
+                + Math.abs(pivots[col] - shift) * Math.sqrt(Math.abs(diagonal[ones()]));
         return norm > 0 ? 1 / norm : 0;
     }
 

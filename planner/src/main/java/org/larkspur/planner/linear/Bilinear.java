@@ -20,7 +20,6 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.rewrite.Factors;
 
@@ -39,7 +38,7 @@ public final class Bilinear {
     private static final double HARMLESS_BALANCE = 0x1p20;
 
     /** A site multiplies its X'X with at most this many columns, and a table with no more on one side is small. */
-    private static final int NARROW = 16;
+    static final int NARROW = 16;
 
     /** The blocks as products with an X'X that each site keeps, and the small tables that the others need. */
     public record Split(List<Patch> products, List<Coverage> kept, List<Coverage> tables) {}
@@ -212,14 +211,14 @@ public final class Bilinear {
         return patches;
     }
 
-    /** Empty unless some block is a product with a dataset's own X'X, and each of the others has a small table. */
+    /** Empty unless some block is a product with one atom's X'X, and each of the others has a small table. */
     public Optional<Split> split() {
         Split split = new Split(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (int b = 0; b < blocks.size(); b++) {
             Block block = blocks.get(b);
             TableKey key = block.needs.key();
             if (key.left().cols() > 1 && key.left().equals(key.right())) {
-                if (!(key.left().op() instanceof RowOp.Source) || Math.min(leftCols, rightCols) > NARROW) {
+                if (Math.min(leftCols, rightCols) > NARROW) {
                     return Optional.empty();
                 }
                 split.products.add(new Patch(b, key, block.first(), block.second()));

@@ -43,10 +43,11 @@ public final class HoistGram {
     private final SiteGroups groups;
     private final LinearForms forms;
 
-    public HoistGram(RowMemo<RowTraits> traits, SiteGroups groups) {
+    /** @param acrossSites whether its aggregates need masked products. Their atoms are best free of values that perturbed runs move */
+    public HoistGram(RowMemo<RowTraits> traits, SiteGroups groups, boolean acrossSites) {
         this.traits = traits;
         this.groups = groups;
-        this.forms = new LinearForms(traits, groups);
+        this.forms = new LinearForms(traits, groups, !acrossSites);
     }
 
     public long cellsRemembered() {

@@ -52,6 +52,15 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
                 && terms.values().stream().flatMap(Arrays::stream).allMatch(LinearColumn::isUnscaled);
     }
 
+    /** Whether it is many columns of one atom that is no dataset, none of them weighted. */
+    boolean isComputedMatrix() {
+        Term term = terms.keySet().iterator().next();
+        return terms.size() == 1
+                && term.weights().isEmpty()
+                && Math.min(cols, term.atom().cols()) > Bilinear.NARROW
+                && widthOfDataset() == 0;
+    }
+
     /** Whether it is one column of one atom, with a constant taken off. */
     boolean isShiftedColumn() {
         return cols == 1

@@ -32,10 +32,13 @@ final class LinearForms {
 
     private final RowMemo<RowTraits> traits;
     private final SiteGroups groups;
+    private final boolean addsMatricesInTheRows;
     private final RowMemo<Optional<LinearForm>> forms = new RowMemo<>(
             this::formOf, form -> form.map(LinearForm::coefficients).orElse(0L), LinearForms::isNonlinearFunction);
 
-    LinearForms(RowMemo<RowTraits> traits, SiteGroups groups) {
+    /** @param addsMatricesInTheRows see {@link #areComputedMatrices} */
+    LinearForms(RowMemo<RowTraits> traits, SiteGroups groups, boolean addsMatricesInTheRows) {
+        this.addsMatricesInTheRows = addsMatricesInTheRows;
         this.traits = traits;
         this.groups = groups;
     }
@@ -117,11 +120,14 @@ final class LinearForms {
      * same difference of their sums may lose most of its digits, and alike in every perturbed run.
      */
     private Optional<LinearForm> sum(RowExpr node, Optional<LinearForm> left, Optional<LinearForm> right) {
+        if (left.isEmpty() || right.isEmpty()) {
+            return Optional.empty();
+        }
         boolean inTheRows = !traits.of(node).fitted()
-                && left.filter(LinearForm::isPlain).isPresent()
-                && right.filter(LinearForm::isPlain).isPresent()
+                && ((left.get().isPlain() && right.get().isPlain())
+                        || (addsMatricesInTheRows && areComputedMatrices(left.get(), right.get())))
                 && groups.together(node.datasets());
-        if (inTheRows || left.isEmpty() || right.isEmpty()) {
+        if (inTheRows) {
             return Optional.empty();
         }
         // What the script adds to each row and takes off again has rounded the row, and algebra would not show that.
@@ -130,6 +136,14 @@ final class LinearForms {
             return Optional.of(sum.shedsOffsetOf(left.get(), right.get()) ? sum.spoiled() : sum);
         }
         return sum.isRemnantOf(left.get(), right.get()) ? Optional.empty() : Optional.of(sum);
+    }
+
+    /**
+     * As in {@code X + gaps * means}. As two atoms, that sum needs four times the cells for its X'X, and no site could multiply with
+     * the table between the two.
+     */
+    private static boolean areComputedMatrices(LinearForm one, LinearForm other) {
+        return one.isComputedMatrix() && other.isComputedMatrix() && !one.hasAtomsOf(other);
     }
 
     private Optional<LinearForm> inRange(RowExpr node, LinearForm form) {

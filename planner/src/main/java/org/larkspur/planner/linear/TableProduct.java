@@ -24,7 +24,7 @@ public final class TableProduct {
 
     /** Empty unless it follows from tables that one group of sites can build. */
     public static Optional<TableProduct> of(Fragment.Cross cross, SiteGroups groups) {
-        return new HoistGram(RowTraits.memo(), groups)
+        return new HoistGram(RowTraits.memo(), groups, false)
                 .apply(cross)
                 .filter(product -> product.needs().stream()
                         .allMatch(need -> groups.together(need.key().datasets())))

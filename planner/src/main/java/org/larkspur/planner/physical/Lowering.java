@@ -39,6 +39,7 @@ public final class Lowering {
     final RewriteRules rules;
     private final Rounding rounding;
     final HoistGram hoistGram;
+    private final HoistGram hoistAcrossSites;
     private final SeparateSites separateSites;
 
     public Lowering(SiteGroups groups) {
@@ -49,7 +50,8 @@ public final class Lowering {
         this.groups = groups;
         this.rules = new RewriteRules(traits, groups, rounding);
         this.rounding = rounding;
-        this.hoistGram = new HoistGram(traits, groups);
+        this.hoistGram = new HoistGram(traits, groups, false);
+        this.hoistAcrossSites = new HoistGram(traits, groups, true);
         this.separateSites = new SeparateSites(groups);
     }
 
@@ -109,7 +111,11 @@ public final class Lowering {
 
     /** What the rewrites remember of earlier aggregates, with the factors of their recipes. */
     public long bytesRemembered() {
-        return Double.BYTES * (traits.cellsOfFactors() + rules.cellsRemembered() + hoistGram.cellsRemembered());
+        return Double.BYTES
+                * (traits.cellsOfFactors()
+                        + rules.cellsRemembered()
+                        + hoistGram.cellsRemembered()
+                        + hoistAcrossSites.cellsRemembered());
     }
 
     public double understatement() {
@@ -152,7 +158,7 @@ public final class Lowering {
                 SplitFactors.weightMoved(fragment, hoistGram.columnsOfTwoSites(fragment), groups)
                         .orElse(fragment),
                 groups);
-        return hoistGram.apply(split.fragment()).map(found -> found.times(split.scale()));
+        return hoistAcrossSites.apply(split.fragment()).map(found -> found.times(split.scale()));
     }
 
     private boolean allNeeds(Aggregate illegal, Predicate<Coverage> test) {

@@ -1,7 +1,9 @@
 package org.larkspur.site.memory;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +20,8 @@ public final class KeptValues {
     private final RowMemory memory;
     private final Map<KeptName, KeptValue> held = new HashMap<>();
     private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet();
+    private final List<KeptValue> unnamed = new ArrayList<>();
+    private final List<Runnable> cleanUps = new ArrayList<>();
     private long steps;
     private volatile boolean closed;
     private volatile Object leader = new Object();
@@ -36,6 +40,23 @@ public final class KeptValues {
     /** The random folds on which any of its values, past or present, may depend. */
     public Set<RowOp.RandomFold> folds() {
         return folds;
+    }
+
+    /** A value for the site's own use, which no step can recall. It lasts until it is freed, or the attempt ends. */
+    public synchronized Optional<KeptValue> newUnnamed(int pages) {
+        Optional<KeptValue> value = closed ? Optional.empty() : memory.newValue(pages);
+        unnamed.removeIf(KeptValue::freed);
+        value.ifPresent(unnamed::add);
+        return value;
+    }
+
+    /** Runs it when the attempt ends, or now if it has. */
+    public synchronized void whenClosed(Runnable cleanUp) {
+        if (closed) {
+            cleanUp.run();
+        } else {
+            cleanUps.add(cleanUp);
+        }
     }
 
     public Drafts newDrafts() {
@@ -75,6 +96,9 @@ public final class KeptValues {
         closed = true;
         held.values().forEach(KeptValue::free);
         held.clear();
+        unnamed.forEach(KeptValue::free);
+        cleanUps.forEach(Runnable::run);
+        cleanUps.clear();
     }
 
     private synchronized void settle(Map<KeptName, KeptValue> drafts, Set<KeptName> cleared, Set<Lineage> retained) {

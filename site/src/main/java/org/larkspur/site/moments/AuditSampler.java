@@ -1,5 +1,7 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,18 +19,21 @@ import org.larkspur.site.store.Table;
 /** The pass that chooses a table's {@link AuditSample}, the first time that it is multiplied with. */
 final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     private static final int OUTLIERS = 2 * Panel.ROWS;
-    private static final int SAMPLE = 16_384;
+    static final int LARGEST_SAMPLE = 16_384;
+    private static final int BYTES_OF_A_CANDIDATE = 64;
+    private static final double[] NO_CELLS = {};
 
-    private record Candidate(long row, double weight, double rank) {}
+    private record Candidate(long row, double weight, double rank, double[] cells) {}
 
     record Found(Ranking outliers, Ranking sample) {}
 
     private record Ranking(List<Candidate> candidates, double cutOff) {}
 
-    private record Choosing(Fragment.Moments moments, MomentSide side) implements ShardPlan<Found> {
+    private record Choosing(Fragment.Moments moments, MomentSide side, int size, boolean keepsCells)
+            implements ShardPlan<Found> {
         @Override
         public AuditSampler consumer(Request request) {
-            return new AuditSampler(new MomentRows(request, moments), side);
+            return new AuditSampler(new MomentRows(request, moments), side, size, keepsCells);
         }
     }
 
@@ -37,11 +42,16 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     private final double[] centre;
     private final double[] unit;
     private final double[] perUnit;
-    private final Shortlist outliers = new Shortlist(OUTLIERS);
-    private final Shortlist sample = new Shortlist(SAMPLE);
+    private final boolean keepsCells;
+    private final Shortlist outliers;
+    private final Shortlist sample;
 
-    AuditSampler(MomentRows rows, MomentSide side) {
+    /** @param size the rows to choose beside the outliers */
+    AuditSampler(MomentRows rows, MomentSide side, int size, boolean keepsCells) {
         super(rows);
+        this.keepsCells = keepsCells;
+        this.outliers = new Shortlist(OUTLIERS, keepsCells ? side.ones() : 0);
+        this.sample = new Shortlist(size, keepsCells ? side.ones() : 0);
         this.side = side;
         this.sparse = IntStream.range(0, side.ones()).filter(side::sparse).toArray();
         this.centre = new double[side.ones()];
@@ -62,6 +72,12 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     }
 
     @Override
+    public long sharedBytes() {
+        long kept = keepsCells ? OUTLIERS + Math.min(sample.length, side.rows()) : 0;
+        return super.sharedBytes() + kept * (BYTES_OF_A_CANDIDATE + (long) Double.BYTES * side.ones());
+    }
+
+    @Override
     public Accumulator newAccumulator() {
         MomentRows.Reader reader = rows.newReader();
         return (Visitor) tile -> {
@@ -71,8 +87,8 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
                 if (weight != 0) {
                     long position = (long) tile.block() * Table.BLOCK_ROWS + tile.rows()[row];
                     double[] cells = reader.left(row);
-                    outliers.offer(position, weight, -distance(cells));
-                    sample.offer(position, weight, new SplittableRandom(position).nextDouble() * rarest(cells));
+                    outliers.offer(position, weight, -distance(cells), cells);
+                    sample.offer(position, weight, new SplittableRandom(position).nextDouble() * rarest(cells), cells);
                 }
             }
         };
@@ -80,7 +96,7 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
 
     @Override
     public ShardPlan<Found> shardPlan() {
-        return new Choosing(rows.moments(), side);
+        return new Choosing(rows.moments(), side, sample.length, keepsCells);
     }
 
     @Override
@@ -116,17 +132,26 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
 
     /** The outcome, once the pass is over. */
     AuditSample auditSample() {
-        Map<Long, Double> chosen = new LinkedHashMap<>();
-        outliers.ranked().forEach(outlier -> chosen.put(outlier.row(), outlier.weight()));
-        int outlierCount = chosen.size();
-        sample.ranked().forEach(member -> chosen.putIfAbsent(member.row(), member.weight()));
+        Collection<Candidate> chosen = chosen();
         return new AuditSample(
-                chosen.keySet().stream().mapToLong(Long::longValue).toArray(),
-                chosen.values().stream().mapToDouble(Double::doubleValue).toArray(),
-                outlierCount,
+                chosen.stream().mapToLong(Candidate::row).toArray(),
+                chosen.stream().mapToDouble(Candidate::weight).toArray(),
+                outliers.ranked().size(),
                 centre,
                 unit,
                 Math.max(0, -outliers.cutOff));
+    }
+
+    /** The cells of the sample's rows, in its order, if they were kept. */
+    List<double[]> cells() {
+        return chosen().stream().map(Candidate::cells).toList();
+    }
+
+    private Collection<Candidate> chosen() {
+        Map<Long, Candidate> chosen = new LinkedHashMap<>();
+        outliers.ranked().forEach(outlier -> chosen.put(outlier.row(), outlier));
+        sample.ranked().forEach(member -> chosen.putIfAbsent(member.row(), member));
+        return chosen.values();
     }
 
     /** The candidates of the lowest ranks. None of the others has a rank under the cut-off. */
@@ -134,16 +159,18 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
         private static final Comparator<Candidate> BY_RANK = Comparator.comparingDouble(Candidate::rank);
 
         private final int length;
+        private final int cellsKept;
         private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(BY_RANK.reversed());
         private volatile double cutOff = Double.POSITIVE_INFINITY;
 
-        Shortlist(int length) {
+        Shortlist(int length, int cellsKept) {
+            this.cellsKept = cellsKept;
             this.length = length;
         }
 
-        void offer(long row, double weight, double rank) {
+        void offer(long row, double weight, double rank, double[] cells) {
             if (rank < cutOff) {
-                add(new Candidate(row, weight, rank));
+                add(new Candidate(row, weight, rank, cellsKept == 0 ? NO_CELLS : Arrays.copyOf(cells, cellsKept)));
             }
         }
 

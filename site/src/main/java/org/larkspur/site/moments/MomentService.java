@@ -27,6 +27,7 @@ import org.larkspur.gate.CurvatureAudit;
 import org.larkspur.gate.KeptProduct;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.TableEvidence;
+import org.larkspur.gate.TableOutline;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
@@ -63,6 +64,7 @@ public final class MomentService {
     private final Scan scan;
     private final PlainAggregates plain;
     private final BuildQueue queue;
+    private final ComputedGrams computedGrams;
     private final SampleRows sampleRows = new SampleRows();
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
@@ -72,6 +74,7 @@ public final class MomentService {
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
+        this.computedGrams = new ComputedGrams(scan);
         this.queue = new BuildQueue(memory.builds);
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
         this.tables =
@@ -132,14 +135,33 @@ public final class MomentService {
     }
 
     private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {
+        if (product.factor().cols() > MOST_FACTOR_COLUMNS || uses(product, RowOp.Keep.class)) {
+            return Optional.empty();
+        }
+        return ColumnView.of(product.left()).isPresent()
+                ? ofStored(request, product)
+                : ComputedProduct.of(product).flatMap(computed -> ofComputed(request, computed));
+    }
+
+    private Optional<Verdict> ofComputed(Request request, ComputedProduct product) {
+        Fragment.Moments moments = product.table();
+        if (!fits(moments)) {
+            return Optional.empty();
+        }
+        return computedGrams
+                .of(request.kept(), keyOf(request, moments), moments.resultCols())
+                .flatMap(gram -> gram.times(request, product, () -> inRange(request, moments)));
+    }
+
+    private Optional<AuditedTable> inRange(Request request, Fragment.Moments moments) {
+        return table(request, moments).whole().filter(AuditedTable::inRange);
+    }
+
+    private Optional<Verdict> ofStored(Request request, Fragment.KeptGramProduct product) {
         Optional<ColumnView> left = ColumnView.of(product.left()).filter(view -> view.isFaithful(request));
         Optional<ColumnView> right = ColumnView.of(product.right()).filter(view -> view.isFaithful(request));
         Set<DatasetName> datasets = RowExpr.datasetsOf(List.of(product.left(), product.right()));
-        if (left.isEmpty()
-                || right.isEmpty()
-                || datasets.size() != 1
-                || product.factor().cols() > MOST_FACTOR_COLUMNS
-                || uses(product, RowOp.Keep.class)) {
+        if (left.isEmpty() || right.isEmpty() || datasets.size() != 1) {
             return Optional.empty();
         }
         DatasetName dataset = datasets.iterator().next();
@@ -151,14 +173,18 @@ public final class MomentService {
         if (!fits(moments)) {
             return Optional.empty();
         }
-        return table(request, moments)
-                .whole()
-                .filter(AuditedTable::inRange)
+        return inRange(request, moments)
                 .map(whole -> {
                     AuditSample sample = auditSample(request, moments, whole);
                     var cells = sampleRows.reader(
                             keyOf(request, moments), sample.rows(), row -> rows.uncheckedRow(row, columns));
-                    return new KeptProduct(whole, sample, cells, among(columns, left.get()));
+                    return new KeptProduct(
+                            new TableOutline(whole),
+                            whole.rowReader(),
+                            sample,
+                            cells,
+                            among(columns, left.get()),
+                            true);
                 })
                 .flatMap(kept -> {
                     try {
@@ -249,7 +275,8 @@ public final class MomentService {
         Key key = keyOf(request, moments);
         return auditSamples.get(key, request::cancelled, _ -> {
             Request consumer = consumerOf(request, key);
-            AuditSampler pass = new AuditSampler(new MomentRows(consumer, moments), whole.side());
+            AuditSampler pass = new AuditSampler(
+                    new MomentRows(consumer, moments), whole.side(), AuditSampler.LARGEST_SAMPLE, false);
             scan.submit(consumer, moments.cohort(), pass).join();
             return pass.auditSample();
         });

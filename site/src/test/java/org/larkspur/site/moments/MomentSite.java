@@ -53,7 +53,16 @@ final class MomentSite implements AutoCloseable {
     }
 
     MomentSite(Path folder, Matrix data, Snapshot snapshot) {
-        this.evaluator = new Evaluator(3, 64 << 20, folder);
+        this(folder, data, snapshot, 64 << 20);
+    }
+
+    static MomentSite withBudget(long bytes, Path folder, Matrix data) {
+        var snapshot = new Snapshot(new DataVersion("v1"), Map.of(LOANS, new MemoryTable(LOANS, data)));
+        return new MomentSite(folder, data, snapshot, bytes);
+    }
+
+    private MomentSite(Path folder, Matrix data, Snapshot snapshot, long budget) {
+        this.evaluator = new Evaluator(3, budget, folder);
         serve(data, snapshot);
     }
 
