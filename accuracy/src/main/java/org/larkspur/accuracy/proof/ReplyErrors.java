@@ -65,8 +65,17 @@ final class ReplyErrors {
         return Math.sqrt(rows.largest()) * ofScores(point, radius, reach) / 4
                 + Math.sqrt(rows.largest() * rows.weight()) * (misfit + OF_A_SIGMOID + 2 * ofWeight)
                 + Math.sqrt(rows.trace() * rows.weight()) * (ofSum + Norms.largest(relative))
-                + rows.weight() * Norms.of(absolute)
+                + rows.weight() * meanResidual(point, radius) * Norms.of(absolute)
                 + ofScales * Norms.of(gradient);
+    }
+
+    /**
+     * Bounds the mean size of a residual. A label is within a half of the sigmoid's middle, and a probability within a quarter of its
+     * score. The scores' mean size is at most the root of their mean square.
+     */
+    private double meanResidual(double[] point, double radius) {
+        double perLength = Math.sqrt(rows.largest() / rows.weight()) + Norms.of(absolute);
+        return hasOffset ? 1 : Math.min(1, 0.5 + perLength * (Norms.of(point) + radius) / 4);
     }
 
     /**
