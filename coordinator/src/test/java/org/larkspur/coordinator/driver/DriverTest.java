@@ -190,6 +190,23 @@ class DriverTest {
                 .hasSizeLessThan(6);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"log(1 + X)", "min(X, 3)", "min(X, 3) + gaps * (colSums(X) / (n - colSums(gaps)))"})
+    void norDoesItOnComputedColumns(String cleaned) throws InterruptedException {
+        consortium.atLenders("H", table(20, (row, col) -> {
+            double amount = random.nextBoolean() ? Double.NaN : random.nextDouble(4);
+            return col > 1 ? amount : row == 601 || row % 2 == col ? 1 : 0;
+        }));
+        String script = "X = read('H'); gaps = is.nan(X); X = replace(target=X, pattern=NaN, replacement=0)\n" + "X = "
+                + cleaned + "\n" + CG.replace("PRODUCT", "t(X) %*% (X %*% p)");
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isLessThan(1e-11);
+        assertThat(consortium.received.get(MemoryConsortium.lender(3)))
+                .hasAtLeastOneElementOfType(Fragment.KeptGramProduct.class)
+                .filteredOn(Fragment.Cross.class::isInstance)
+                .hasSizeLessThan(12);
+    }
+
     @Test
     void aSplitThatCancelsIsTakenFromTheRowsFromThenOn() throws InterruptedException {
         Matrix x = consortium.pooled(new DatasetName("X"));

@@ -18,7 +18,7 @@ final class ComputedGrams {
     private static final int MOST_OF_AN_ATTEMPT = 48;
 
     /** Enough for 400 tables of 350 columns, whose cells are elsewhere. */
-    private static final long MOST_BYTES = 24L << 20;
+    private static final long MOST_BYTES = 32L << 20;
 
     private final Scan scan;
     private final Allowance heap = new Allowance(MOST_BYTES);

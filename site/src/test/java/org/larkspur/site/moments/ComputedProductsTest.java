@@ -48,10 +48,10 @@ class ComputedProductsTest {
         }
     }
 
-    /** Sixty flags need fifty rows each, which the first sample lacks. */
+    /** Eighty flags need fifty rows each, which the first sample lacks. */
     @Test
     void theSampleGrowsForManyRareFlags() {
-        try (MomentSite site = new MomentSite(folder, withRareFlags(60))) {
+        try (MomentSite site = new MomentSite(folder, withRareFlags(80))) {
             assertNoFurtherPass(site, List.of(capped(site, 5)));
         }
     }
