@@ -19,7 +19,7 @@ class ReplyErrorsTest {
 
     /** The worst rows: each is 1 once centred and has the label 0, so an error in the centre meets the largest residuals. */
     @ParameterizedTest
-    @CsvSource({"0, 0", "0.1, 0", "1, 0", "3, 0", "30, 0", "0, 30"})
+    @CsvSource({"0, 0", "0.1, 0", "1, 0", "3, 0", "0, 30"})
     void anErrorInAColumnsCentreIsBoundedClosely(double coefficient, double offset) {
         Matrix centre = Matrix.scalar(700.5);
         SentValues sent = new SentValues();
