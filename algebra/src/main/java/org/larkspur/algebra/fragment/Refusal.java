@@ -92,7 +92,7 @@ public enum Refusal implements Answer {
             "Keep to the site's segments, and to at most 10 folds. Or ask its owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
     SMALL_SEGMENT(
             ErrorCode.POLICY_DENIED,
-            "the columns and folds in 'where' cut the site's rows into parts of which one is too small, even if this job leaves it out",
+            "the columns and folds in 'where' cut the site's rows, or those that it has lately added, into parts of which one is too small, even if this job leaves it out",
             "Cut by fewer columns at once, or use fewer folds. Or ask the site's owner for coarser 'segments', with rare levels pooled and rare gaps filled."),
     UNDECLARED_COLUMN(
             ErrorCode.POLICY_DENIED,

@@ -110,7 +110,8 @@ public final class PlainEvaluator {
                 .toList();
     }
 
-    private static Map<RowExpr, Matrix> values(List<RowExpr> roots, Map<DatasetName, Matrix> data, int height) {
+    /** The value of each step of these recipes, in the first {@code height} rows. */
+    public static Map<RowExpr, Matrix> values(List<RowExpr> roots, Map<DatasetName, Matrix> data, int height) {
         Map<RowExpr, Matrix> values = new HashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(roots)) {
             if (!values.containsKey(node)) {

@@ -27,6 +27,10 @@ import org.larkspur.language.value.Value;
 
 /** Makes the recipes of arguments into values, by the operators that a script would use, on the job's cohort. */
 record ArgumentRows(Graph graph, DatasetName main, List<RowExpr> cohort) {
+    ArgumentRows whole() {
+        return new ArgumentRows(graph, main, List.of());
+    }
+
     /** Side by side. */
     Value of(List<RowExpr> recipes) {
         Optional<RowExpr> filter = cohort.stream().reduce((one, other) -> one.zip(BinaryOp.AND, other));

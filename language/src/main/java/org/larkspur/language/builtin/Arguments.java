@@ -132,7 +132,7 @@ public final class Arguments {
             Map<String, Supplier<Value>> values, String name, List<Variable> variables, ArgumentRows rows) {
         List<RowExpr> recipes = variables.stream().map(Variable::recipe).toList();
         values.put(name, () -> rows.of(recipes));
-        values.put(name + "_whole", () -> new ArgumentRows(graph, rows.main(), List.of()).of(recipes));
+        values.put(name + "_whole", () -> rows.whole().of(recipes));
         values.put(
                 name + "_kinds",
                 () -> row(variables, variable -> switch (variable.column().kind()) {
@@ -164,6 +164,7 @@ public final class Arguments {
         }
         values.put(parameter.name() + "_curves", () -> row(kinds, List.of(Curve.Kind.values())::indexOf));
         values.put(parameter.name() + "_bases", () -> rows.of(bases));
+        values.put(parameter.name() + "_whole_bases", () -> rows.whole().of(bases));
     }
 
     /** Each site hashes its keys under a secret, and tells the coordinators the sum. No analyst is told it. */

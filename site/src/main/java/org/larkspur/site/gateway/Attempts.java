@@ -28,6 +28,7 @@ import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.policy.ThinSetSearch;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
@@ -79,6 +80,7 @@ final class Attempts {
     private final Admission admission;
     private final Claims claims;
     private final RaritySearch rarities = new RaritySearch();
+    private final ThinSetSearch thinSets = new ThinSetSearch();
     private long claimedAt;
 
     Attempts(
@@ -379,14 +381,15 @@ final class Attempts {
                     .under(question.approvals(), reading.snapshot().holdings());
             boolean passed = lease.script().hasPassed(screen);
             ScreenedWork screening = ScreenedWork.of(request.work(), screen, passed ? List.of() : screen.probes());
+            CompletableFuture<List<Verdict>> evaluation = evaluator.evaluate(
+                    attempt,
+                    lease.analyst(),
+                    reading.snapshot(),
+                    question.threshold(),
+                    screening.admitted(),
+                    request.planBytes());
             verdicts = screening.completed(
-                    evaluator.evaluate(
-                            attempt,
-                            lease.analyst(),
-                            reading.snapshot(),
-                            question.threshold(),
-                            screening.admitted(),
-                            request.planBytes()),
+                    thinSets.screened(evaluation, screening.admitted().fragments(), screen, reading.snapshot()),
                     rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
         } catch (RuntimeException | Error e) {

@@ -67,7 +67,8 @@ final class ArgumentRules {
                 rules.conditions,
                 rules.cohort,
                 List.copyOf(rules.probes),
-                rules.uses.rarities(!signature.guardsPairs()));
+                rules.uses.rarities(!signature.guardsPairs()),
+                rules.segments.parts());
     }
 
     private void judge(Parameter parameter, Object value) {

@@ -31,6 +31,11 @@ public interface Screen {
         return List.of();
     }
 
+    /** For a call of a procedure, the parts into which its conditions could cut the rows. */
+    default Optional<Parts> parts() {
+        return Optional.empty();
+    }
+
     record Shut(Refusal refusal) implements Screen {
         @Override
         public Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen) {

@@ -68,6 +68,14 @@ final class Segments {
         return starts;
     }
 
+    Parts parts() {
+        return new Parts(
+                starts.entrySet().stream()
+                        .map(column -> new Parts.Cut(column.getKey().recipe(), List.copyOf(column.getValue())))
+                        .toList(),
+                List.copyOf(folds));
+    }
+
     private boolean comparesWithCut(Formula.Call call, int side) {
         if (!call.isCallOf("<", "<=", ">", ">=", "==", "!=") || !(call.operand(side) instanceof Formula.Name name)) {
             return false;
@@ -126,17 +134,15 @@ final class Segments {
             return Optional.empty();
         }
         RowOp.Source source = sourceOf(cutters.getFirst());
-        double least = folds.stream()
-                .mapToDouble(fold -> ((RowOp.RandomFold) fold.op()).count())
-                .reduce(ofCohort ? 2.0 * source.cols() + 10 : 0, (rows, count) -> rows * count);
+        double least = ofCohort ? (2.0 * source.cols() + 10) * parts().foldCombinations() : 0;
         return Optional.of(new Probe(
-                new Fragment.Sums(Cohort.allOf(source.dataset()), parts()),
+                new Fragment.Sums(Cohort.allOf(source.dataset()), indicators()),
                 (long) least,
                 ofCohort ? Refusal.SMALL_SEGMENT : Refusal.FEW_ROWS_DIFFER));
     }
 
     /** A 0/1 column for each part. A column's missing cells are its last segment. */
-    private RowExpr parts() {
+    private RowExpr indicators() {
         double count =
                 starts.values().stream().mapToDouble(cuts -> cuts.size() + 2).reduce(1, (a, b) -> a * b);
         Denial.unless(count <= MOST_PARTS, Refusal.SMALL_SEGMENT);

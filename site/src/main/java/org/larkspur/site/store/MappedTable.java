@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Holding;
@@ -19,6 +20,7 @@ final class MappedTable implements StoredTable {
     private final List<Run> segments;
     private final List<ColumnStatistics> statistics;
     private final List<Earlier> beginnings;
+    private final Set<Long> earlierSizes;
     private final PageCachePolicy cachePolicy;
     private final int blocksAhead;
 
@@ -27,13 +29,15 @@ final class MappedTable implements StoredTable {
             DatasetName dataset,
             SegmentedTable table,
             Map<String, String> currencies,
-            List<Earlier> beginnings) {
+            List<Earlier> beginnings,
+            Set<Long> earlierSizes) {
         this.holding = table.holding(site, dataset, currencies);
         this.files = table.files();
         this.starts = new SegmentStarts(table.list().segments().stream().mapToLong(Segment::rows));
         this.segments = segments(footer -> footer.id().hex());
         this.statistics = IntStream.range(0, cols()).mapToObj(table::statistics).toList();
         this.beginnings = List.copyOf(beginnings);
+        this.earlierSizes = Set.copyOf(earlierSizes);
         long rowBytes = Math.ceilDiv(
                 files.stream().mapToLong(file -> file.footer().blocks().bytes()).sum(), rows());
         this.cachePolicy = PageCachePolicy.of(rows(), rowBytes);
@@ -77,6 +81,11 @@ final class MappedTable implements StoredTable {
     @Override
     public List<Earlier> beginnings() {
         return beginnings;
+    }
+
+    @Override
+    public Set<Long> earlierSizes() {
+        return earlierSizes;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.source.RowSource;
@@ -29,7 +30,8 @@ public final class ScratchTable implements AutoCloseable {
                     name,
                     new SegmentedTable(new SegmentList(List.of(segment)), List.of(file)),
                     Map.of(),
-                    List.of());
+                    List.of(),
+                    Set.of());
         } finally {
             Files.deleteIfExists(secret);
             draft.delete();

@@ -5,13 +5,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.Publication.Part;
 
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
-record Snapshots(StoreSettings settings, TableDirectory directory) {
+record Snapshots(StoreSettings settings, TableDirectory directory, VersionArchive archive) {
     private static final int MOST_BEGINNINGS = 64;
 
     /** For the publication that is to follow the current one of these versions, if they have any. */
@@ -21,13 +23,27 @@ record Snapshots(StoreSettings settings, TableDirectory directory) {
         for (Part part : publication.parts()) {
             SegmentedTable segments = directory.table(part.table());
             MappedTable table = new MappedTable(
-                    settings.site(), part.dataset(), segments, part.currencies(), beginningsOf(part, versions));
+                    settings.site(),
+                    part.dataset(),
+                    segments,
+                    part.currencies(),
+                    beginningsOf(part, versions),
+                    sizesBelow(segments.rows(), part.dataset()));
             tables.put(part.dataset(), table);
             if (!segments.hasDuplicateKey()) {
                 keyHashes.put(segments.keys(), new KeyHashes(table, settings.siteSecret()));
             }
         }
         return new Snapshot(publication.version(), tables, keyHashes);
+    }
+
+    private Set<Long> sizesBelow(long rows, DatasetName dataset) throws IOException {
+        return archive.history().stream()
+                .filter(old -> old.dataset().equals(dataset))
+                .flatMap(old -> archive.listOf(old.table()).stream())
+                .map(SegmentList::rows)
+                .filter(size -> size < rows)
+                .collect(Collectors.toSet());
     }
 
     private List<Table.Earlier> beginningsOf(Part part, Versions versions) throws IOException {

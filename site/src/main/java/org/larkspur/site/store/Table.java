@@ -5,6 +5,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.view.ColumnStatistics;
@@ -54,6 +55,11 @@ public interface Table {
     /** Some earlier versions whose keys and cells are, to the bit, the first rows of this table. The latest comes first. */
     default List<Earlier> beginnings() {
         return List.of();
+    }
+
+    /** How many rows the dataset had in each of the smaller versions that rule 7 remembers. A restart forgets none. */
+    default Set<Long> earlierSizes() {
+        return Set.of();
     }
 
     default long rows() {
