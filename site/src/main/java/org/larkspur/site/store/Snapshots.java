@@ -13,7 +13,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.Publication.Part;
 
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
-record Snapshots(StoreSettings settings, TableDirectory directory, VersionArchive archive) {
+record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer restorer) {
     private static final int MOST_BEGINNINGS = 64;
 
     /** For the publication that is to follow the current one of these versions, if they have any. */
@@ -28,22 +28,13 @@ record Snapshots(StoreSettings settings, TableDirectory directory, VersionArchiv
                     segments,
                     part.currencies(),
                     beginningsOf(part, versions),
-                    sizesBelow(segments.rows(), part.dataset()));
+                    restorer.rememberedSizes(part.dataset()));
             tables.put(part.dataset(), table);
             if (!segments.hasDuplicateKey()) {
                 keyHashes.put(segments.keys(), new KeyHashes(table, settings.siteSecret()));
             }
         }
         return new Snapshot(publication.version(), tables, keyHashes);
-    }
-
-    private Set<Long> sizesBelow(long rows, DatasetName dataset) throws IOException {
-        return archive.history().stream()
-                .filter(old -> old.dataset().equals(dataset))
-                .flatMap(old -> archive.listOf(old.table()).stream())
-                .map(SegmentList::rows)
-                .filter(size -> size < rows)
-                .collect(Collectors.toSet());
     }
 
     private List<Table.Earlier> beginningsOf(Part part, Versions versions) throws IOException {

@@ -57,7 +57,7 @@ public interface Table {
         return List.of();
     }
 
-    /** How many rows the dataset had in each of the smaller versions that rule 7 remembers. A restart forgets none. */
+    /** How many rows the dataset had in its last versions, perhaps with this one. They outlast a restart. */
     default Set<Long> earlierSizes() {
         return Set.of();
     }

@@ -191,11 +191,7 @@ record TableAppender(
 
     /** Rows without keys may well repeat others. They are taken for a repeated append only if the dataset once grew by exactly them. */
     private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
-        Set<Long> lengths = archive.history().stream()
-                .filter(part -> part.dataset().equals(dataset))
-                .flatMap(part -> restorer.listOf(part.table()).stream())
-                .map(SegmentList::rows)
-                .collect(Collectors.toSet());
+        Set<Long> lengths = restorer.rememberedSizes(dataset);
         for (long length : lengths) {
             if (lengths.contains(length + fresh.rows())
                     && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()))) {

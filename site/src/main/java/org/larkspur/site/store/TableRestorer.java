@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.util.stream.Collectors;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,6 +95,15 @@ final class TableRestorer {
     /** From whichever disk has it. */
     Optional<SegmentList> listOf(TableId table) {
         return directory.listOf(table).or(() -> archive.listOf(table));
+    }
+
+    /** How many rows the dataset had in each of the versions that rule 7 remembers. */
+    Set<Long> rememberedSizes(DatasetName dataset) throws IOException {
+        return archive.history().stream()
+                .filter(part -> part.dataset().equals(dataset))
+                .flatMap(part -> listOf(part.table()).stream())
+                .map(SegmentList::rows)
+                .collect(Collectors.toSet());
     }
 
     /**

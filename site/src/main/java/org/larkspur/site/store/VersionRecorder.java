@@ -37,7 +37,7 @@ final class VersionRecorder {
         this.archive = archive;
         this.restorer = restorer;
         this.versions = versions;
-        this.snapshots = new Snapshots(settings, directory, archive);
+        this.snapshots = new Snapshots(settings, directory, restorer);
     }
 
     /** These tables stay until a first version is served, so that a start that is refused is refused again. */
