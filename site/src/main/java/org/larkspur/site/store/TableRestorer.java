@@ -1,13 +1,13 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.util.stream.Collectors;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Publication.Part;
