@@ -79,6 +79,18 @@ class AppendTest {
     }
 
     @Test
+    void aRestartDoesNotForgetWhereEachAppendBegan() throws IOException {
+        Path first = book(LongStream.range(0, 1000));
+        try (SiteStore store = open(first)) {
+            store.append(book(LongStream.range(1000, 1060)));
+            store.append(book(LongStream.range(1060, 1200)));
+        }
+        try (SiteStore store = open(first)) {
+            assertThat(store.current().tables().get(Disks.LOANS).earlierSizes()).contains(1000L, 1060L);
+        }
+    }
+
+    @Test
     void theFirstExportStillGivesASharedSegmentThatBothDisksHaveLost() throws IOException {
         Path first = book(LongStream.range(0, 4200));
         try (SiteStore store = open(first)) {
