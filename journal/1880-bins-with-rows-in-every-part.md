@@ -27,5 +27,14 @@ at ten, a month of 100 rows in five folds would leave a scorecard hardly any col
 A bin that some part lacks altogether is read to the start, on one thread. That was not timed at full size.
 Working this out showed a route that needs no bin: 60 new rows in 48 parts leave many with one. Such a cohort is now denied.
 
+**Result,** on new data of 1841's shape.
+
+| | Before | After |
+|---|---|---|
+| All rows, less one fold of eight in one of six segments | 40 bins, and about five incomes a job | two bins, of 51 to 75 rows, in seven jobs. The gate refused the eighth |
+| Before and after an append of 60 | 13 incomes | four bins, of 12 to 19 rows |
+
+That is also the price: after that append, `means` has four bins in place of 40. Weights of evidence still had seven, and a five-fold cross-validation on them completed. The tutorial prints what it did.
+
 **Not closed.** Requiring both classes in each part of each bin would stop "nobody here has defaulted". But a small lender's month has a handful of defaults, so it would end every scorecard.
 Rows that are changed, or added among the old keys, could be found from rule 7's fingerprints. That was not built. Both are kept as failing tests, and [the manual](../docs/security.md#what-lawful-answers-still-tell) lists the rest.
