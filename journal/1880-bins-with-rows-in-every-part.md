@@ -37,4 +37,5 @@ Working this out showed a route that needs no bin: 60 new rows in 48 parts leave
 That is also the price: after that append, `means` has four bins in place of 40. Weights of evidence still had seven, and a five-fold cross-validation on them completed. The tutorial prints what it did.
 
 **Not closed.** Requiring both classes in each part of each bin would stop "nobody here has defaulted". But a small lender's month has a handful of defaults, so it would end every scorecard.
-Rows that are changed, or added among the old keys, could be found from rule 7's fingerprints. That was not built. Both are kept as failing tests, and [the manual](../docs/security.md#what-lawful-answers-still-tell) lists the rest.
+Rows that are changed, or added among the old keys, could be found from rule 7's fingerprints. That was not built. Sixty rows among the old keys happened to give nothing, since the last 60 widened the bins all the same.
+A bin without a default and a drop of 60 rows are kept as failing tests, and [the manual](../docs/security.md#what-lawful-answers-still-tell) lists the rest.
