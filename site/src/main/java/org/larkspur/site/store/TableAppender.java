@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
@@ -205,11 +204,7 @@ record TableAppender(
 
     /** Rows without keys may well repeat others. They may be a repeated append only if the dataset once grew by exactly them. */
     private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
-        Set<Long> lengths = archive.history().stream()
-                .filter(part -> part.dataset().equals(dataset))
-                .flatMap(part -> restorer.listOf(part.table()).stream())
-                .map(SegmentList::rows)
-                .collect(Collectors.toSet());
+        Set<Long> lengths = restorer.rememberedSizes(dataset);
         for (long length : lengths) {
             if (lengths.contains(length + fresh.rows())
                     && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()))) {
