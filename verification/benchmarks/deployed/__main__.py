@@ -18,6 +18,7 @@ from ..burst.burst import Analysts
 from ..burst.cores import Cores
 from ..burst.mixes import MIXES, Arrival, mix
 from ..burst.pooled import pooled_answers
+from ..burst.tape import TooFewRows, on_tape
 from ...harness.cluster import eventually
 from ...harness.command import larkspur
 from ...harness.data import LoanData
@@ -28,14 +29,22 @@ BLOCK_ROWS = 192
 
 
 def parse_options() -> argparse.Namespace:
-    common = argparse.ArgumentParser(add_help=False)
+    drawn = argparse.ArgumentParser(add_help=False)
+    drawn.add_argument("--seed", type=int, default=1, help="decides the data and the jobs")
+    drawn.add_argument("--mix", choices=MIXES, default="burst")
+    drawn.add_argument("--jobs", type=int, default=200)
+    drawn.add_argument("--iterations", type=int, default=300, help="of each logistic job")
+    common = argparse.ArgumentParser(add_help=False, parents=[drawn])
     common.add_argument("--answers", type=Path, required=True, metavar="FILE", help="the reference answers")
-    common.add_argument("--seed", type=int, default=1, help="decides the data and the jobs")
-    common.add_argument("--mix", choices=MIXES, default="burst")
-    common.add_argument("--jobs", type=int, default=200)
-    common.add_argument("--iterations", type=int, default=300, help="of each logistic job")
+    common.add_argument("--tape", type=Path, metavar="FILE", help="the book is the tape, and these are its jobs")
     parser = argparse.ArgumentParser(prog="python3 -m verification.benchmarks.deployed", description=__doc__)
     steps = parser.add_subparsers(required=True)
+
+    step = steps.add_parser("tape", parents=[drawn], help="fit the jobs to a tape that one machine can hold")
+    step.add_argument("out", type=Path, metavar="FILE", help="gets the jobs, for --tape")
+    step.add_argument("--rows", type=int, default=2_100_000, help="at most as many as the sites hold")
+    step.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="for those rows")
+    step.set_defaults(step=fit_to_tape, tape=None)
 
     step = steps.add_parser("reference", parents=[common], help="compute the answers in NumPy, on one or more machines")
     step.add_argument("--rows", type=int, required=True)
@@ -49,16 +58,34 @@ def parse_options() -> argparse.Namespace:
         "burst", parents=[common], help="submit the jobs, and check them once the answers are there"
     )
     step.add_argument("--cluster", type=Path, required=True, metavar="cluster.json")
+    step.add_argument("--only", type=int, nargs="+", metavar="N", help="just these jobs of the mix, counted from 0")
     step.add_argument("--timeout", type=float, default=3600, metavar="SECONDS")
     step.add_argument("--json", type=Path, metavar="FILE", help="write all the figures there, with every job's wait")
     step.set_defaults(step=burst)
     return parser.parse_args()
 
 
+def pooled_rows(options: argparse.Namespace, book: str, run: tuple[int, int]) -> LoanData:
+    data = LoanData(options.data)
+    recipe = ["--book", book, "--rows", options.rows, "--seed", options.seed]
+    larkspur("generate", *recipe, "--npy", data.pooled, "--slice", *run)
+    return data
+
+
+def fit_to_tape(options: argparse.Namespace, arrivals: list[Arrival]) -> int:
+    """What is common enough for the disclosure rules in a small book is so in a larger one."""
+    try:
+        fitted = on_tape(arrivals, pooled_rows(options, "tape", (1, 1)), options.seed)
+    except TooFewRows as problem:
+        sys.exit(f"with {options.rows} rows, {problem}")
+    options.out.write_bytes(pickle.dumps(fitted))
+    return 0
+
+
 def reference(options: argparse.Namespace, arrivals: list[Arrival]) -> int:
-    data, jobs = LoanData(options.data), [arrival.job for arrival in arrivals]
+    jobs = [arrival.job for arrival in arrivals]
     run = options.machine[0], options.runs or options.machine[1]
-    larkspur("generate", "--rows", options.rows, "--seed", options.seed, "--npy", data.pooled, "--slice", *run)
+    data = pooled_rows(options, "tape" if options.tape else "dense", run)
     host, port = options.meet.rsplit(":", 1)
     machines = Machines(Cores(data, len(jobs)), *options.machine, (host, int(port)))
     draft = options.answers.with_suffix(".draft")
@@ -68,6 +95,10 @@ def reference(options: argparse.Namespace, arrivals: list[Arrival]) -> int:
 
 
 def burst(options: argparse.Namespace, arrivals: list[Arrival]) -> int:
+    numbers = options.only or range(len(arrivals))
+    if not all(0 <= number < len(arrivals) for number in numbers):
+        sys.exit(f"--only takes numbers from 0 to {len(arrivals) - 1}")
+    arrivals = [arrivals[number] for number in numbers]
     deployment = Deployment(options.cluster)
     analysts = Analysts(deployment, arrivals)
     before, started = deployment.counters(), time.time()
@@ -76,7 +107,8 @@ def burst(options: argparse.Namespace, arrivals: list[Arrival]) -> int:
     print(f"the burst took {seconds:.1f} s from {started:.0f}; fetching and checking the answers ...", flush=True)
     analysts.fetch_outputs(outcomes)
     eventually(options.answers.exists, options.timeout, "the reference answers")
-    result = figures.of_jobs(arrivals, outcomes, pickle.loads(options.answers.read_bytes()))
+    answers = pickle.loads(options.answers.read_bytes())
+    result = figures.of_jobs(arrivals, outcomes, [answers[number] for number in numbers])
     result |= {"started": started, "seconds": seconds, "sites": used}
     if options.json:
         options.json.write_text(json.dumps(result, indent=1))
@@ -102,6 +134,12 @@ def summary(result: dict) -> list[str]:
     ]
 
 
+def arrivals_of(options: argparse.Namespace) -> list[Arrival]:
+    if options.tape:
+        return pickle.loads(options.tape.read_bytes())
+    return mix(options.mix, options.seed, options.jobs, options.iterations)
+
+
 if __name__ == "__main__":
     chosen = parse_options()
-    sys.exit(chosen.step(chosen, mix(chosen.mix, chosen.seed, chosen.jobs, chosen.iterations)))
+    sys.exit(chosen.step(chosen, arrivals_of(chosen)))
