@@ -21,10 +21,18 @@ public final class RowMemory {
     /** So that scripts cannot keep so many small values that their file handles run out. */
     private static final int MOST_VALUES = 1 << 14;
 
+    /**
+     * A part of the budget beyond this goes to the scan's consumers. Each has an accumulator for every thread, so on a large
+     * machine few would fit in a pass otherwise, and the table would be read again for the rest ({@code journal/1891}).
+     */
+    private static final long ONLY_FOR_ROWS = 1L << 30;
+
+    private static final double SHARE_OF_CONSUMERS = 1 / 8.0;
+
     private final Allowance budget;
     private final Allowance spill;
     private final SpillDisk disk;
-    private final WorkMemory work = new WorkMemory();
+    private final WorkMemory work;
     private final DiskWatch watch;
     private final Path folder;
     private final AtomicLong files = new AtomicLong();
@@ -43,7 +51,9 @@ public final class RowMemory {
     public RowMemory(long budgetBytes, long spillBytes, Path folder, SpillDisk disk, DiskWatch watch) {
         this.watch = watch;
         this.disk = disk;
-        this.budget = new Allowance(budgetBytes);
+        long forConsumers = (long) (SHARE_OF_CONSUMERS * Math.max(0, budgetBytes - ONLY_FOR_ROWS));
+        this.work = new WorkMemory(forConsumers);
+        this.budget = new Allowance(budgetBytes - forConsumers);
         this.spill = new Allowance(spillBytes);
         this.folder = folder;
         try (Stream<Path> leftovers = Files.list(Files.createDirectories(folder))) {

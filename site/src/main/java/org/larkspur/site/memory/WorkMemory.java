@@ -42,8 +42,8 @@ public final class WorkMemory {
     /** Replies that wait for the boundary log or the link. */
     public final Quota unsent = new Quota(0, 96 * MIB, common, 0);
 
-    public final Quota lightConsumers = new Quota(LARGEST_LIGHT_CONSUMER, 192 * MIB, common, 8 * MIB);
-    public final Quota heavyConsumers = new Quota(LARGEST_CONSUMER, 256 * MIB, common, 64 * MIB);
+    public final Quota lightConsumers;
+    public final Quota heavyConsumers;
 
     /** Tables of moments that are being built, apart from their consumers. */
     public final Quota builds = new Quota(LARGEST_BUILD, 160 * MIB, common, 64 * MIB);
@@ -54,6 +54,14 @@ public final class WorkMemory {
     public final Quota tables = new Quota(0, 128 * MIB, common, 32 * MIB);
     public final Quota auditSamples = new Quota(0, 16 * MIB, common, 32 * MIB);
     public final Quota lastVerdicts = new Quota(LAST_VERDICTS_FLOOR, 16 * MIB, common, 32 * MIB);
+
+    /** @param moreForConsumers beyond {@link #BYTES}, and theirs alone */
+    WorkMemory(long moreForConsumers) {
+        long light = moreForConsumers / 2;
+        long heavy = moreForConsumers - light;
+        lightConsumers = new Quota(LARGEST_LIGHT_CONSUMER + light, 192 * MIB + light, common, 8 * MIB);
+        heavyConsumers = new Quota(LARGEST_CONSUMER + heavy, 256 * MIB + heavy, common, 64 * MIB);
+    }
 
     public long used() {
         return Stream.of(

@@ -17,7 +17,7 @@ class AdmissionTest {
     private static final Admission.Need LARGEST = work(WorkMemory.LARGEST_STEP);
     private static final Admission.Need VECTOR = new Admission.Need(1024, 30, false);
 
-    private final WorkMemory memory = new WorkMemory();
+    private final WorkMemory memory = new WorkMemory(0);
     private long room = 100;
     private final Admission admission = new Admission(memory, () -> room);
 

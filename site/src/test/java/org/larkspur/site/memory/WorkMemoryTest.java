@@ -2,14 +2,16 @@ package org.larkspur.site.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WorkMemoryTest {
-    private final WorkMemory memory = new WorkMemory();
+    private final WorkMemory memory = new WorkMemory(0);
     private final List<Quota> caches = List.of(memory.tables, memory.auditSamples, memory.lastVerdicts);
     private final List<Quota> all = Stream.concat(
                     caches.stream(),
@@ -71,6 +73,20 @@ class WorkMemoryTest {
         while (memory.steps.tryTake(1 << 20) || memory.unsent.tryTake(1 << 20)) {}
 
         assertThat(memory.lastVerdicts.tryTake(1000 * 400 * Double.BYTES)).isTrue();
+    }
+
+    @Test
+    void aLargeBudgetPaysForABurstsDescentsToShareAPassOnSixteenThreads(@TempDir Path spill) {
+        long budget = 16L << 30;
+        long descents = 80L * 16 * (1 << 19);
+        RowMemory large = new RowMemory(budget, 0, spill);
+
+        for (Quota consumers : List.of(large.work().lightConsumers, large.work().heavyConsumers)) {
+            assertThat(consumers.tryTake(descents)).isTrue();
+            while (consumers.tryTake(1 << 20)) {}
+        }
+
+        assertThat(large.work().used() + large.budget().limit()).isLessThanOrEqualTo(budget + WorkMemory.BYTES);
     }
 
     private static boolean fits(Quota quota, long bytes) {
