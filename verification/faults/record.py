@@ -110,17 +110,23 @@ class Order:
 class Fault:
     """A command takes time, so a fault starts somewhere between `ordered` and `struck`."""
 
-    kind: str  # kill, pause, cut or rot
+    kind: str  # kill, pause, cut, rot, stall, clock, deletion or link
     node: str
     ordered: float
     struck: float
     jobs_in_flight: int
-    disk: str = "kept"  # or empty, old, corrupt, or restored or replaced together with the mark
+    disk: str = "kept"  # or empty, old, corrupt, logless, or restored or replaced together with the mark
     lifted: float = math.inf
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None
     aimed_at_loop: bool = False
     loops_held_since: float | None = None  # by a pause that lasted until this fault had struck
+    peer: str | None = None  # at the other end of a link
+    clock_offset: int = 0  # seconds
+
+    @property
+    def may_cost_a_leader(self) -> bool:
+        return self.node.startswith("coordinator") and self.kind != "clock"
 
     @property
     def site(self) -> str:
@@ -139,7 +145,7 @@ class Publication:
 
 @dataclass(frozen=True)
 class Skew:
-    """A site's clock was so many seconds ahead between those two true times. The first that fits a reading counts."""
+    """A node's clock was so many seconds ahead between those two true times. The first that fits a reading counts."""
 
     site: str
     seconds: float

@@ -14,21 +14,28 @@ from random import Random
 from typing import Iterable, Iterator
 
 from ..harness.cluster import Cluster, eventually
+from ..harness.relay import Relay, interpose
+from . import clocks
 from .analysts import Analysts
 from .book import LATER_EDITIONS
-from .record import Fault, Publication, Record, instant
+from .record import Fault, Publication, Record, Skew, instant
+from .stalled_disk import StalledDisk
 from .watch import INTERMEDIATES, WORKERS, Watch, process_status
 
 RECOVERY_SECONDS = 120
 UNSYNCED_SECONDS = 2
 STUTTERS = 40
 CELLS_BETWEEN_FLIPS = 1009
+SECONDS_TO_COUNT_AS_STALLED = 5  # by docs/limits.md, a site's 120 s begin only then
+RAFT_LOG = "ledger/*/current/log_*"
 
 
 class Saboteur:
     def __init__(self, cluster: Cluster, record: Record, analysts: Analysts, watch: Watch):
         self._cluster, self._record, self._analysts, self._watch = cluster, record, analysts, watch
         self._dying: dict[str, str] = {}
+        self._stalled: dict[str, StalledDisk] = {}
+        self._relays: dict[tuple[str, str], Relay] = {}
         with cluster.analyst() as api:
             sites = api.request("GET", "/v1/sites").body["sites"]
         record.publications += [Publication(site["name"], 0, site["version"], 0, 0) for site in sites]
@@ -46,6 +53,10 @@ class Saboteur:
         self._configure(site, boundary_log_archives=[str(archive)])
         self._record.archives[site] = archive
 
+    def give_relay(self, site: str, partner: str) -> None:
+        """From its next start on, its link to that partner can be broken."""
+        self._relays[site, partner] = interpose(self._cluster, site, partner)
+
     def back_up(self, node: str) -> None:
         """Copies its disk as a crash would leave it. The node may later come back on that copy."""
         shutil.rmtree(self._backup(node), ignore_errors=True)
@@ -56,26 +67,49 @@ class Saboteur:
 
     def rot(self, site: str, byte_of_cell: int) -> Fault:
         """Changes cells all over the largest file of a site that runs on. It stands still, so it sees no new time."""
-        in_flight, ordered = len(self._analysts.in_flight()), time.time()
-        with stopped(self._pid(site)):
+        with self._recorded("rot", site) as fault, stopped(self._pid(site)):
             file = max(filter(Path.is_file, self._disk(site).rglob("*")), key=lambda each: each.stat().st_size)
             flip(file, range(byte_of_cell, file.stat().st_size, 8 * CELLS_BETWEEN_FLIPS))
-        fault = Fault("rot", site, ordered, time.time(), in_flight, lifted=time.time())
-        self._record.faults.append(fault)
+        fault.lifted = time.time()
+        return fault
+
+    def delete(self, node: str, log: str) -> None:
+        """Takes the files of one of its logs from a node that runs on."""
+        if node in self._cluster.sites:
+            self._witness_log(node, time.time() - UNSYNCED_SECONDS)
+        with self._recorded("deletion", node) as fault:
+            if log == "output":
+                # The node cannot tell this from a deletion, and the checks can still read what it says.
+                output = Path(self._cluster.nodes[node]["output"])
+                output.rename(f"{output}.{len(self._record.faults)}")
+            else:
+                self._unlink(node, log)
+        fault.lifted = time.time()
+
+    def move_clock(self, node: str, seconds: int) -> Fault:
+        with self._recorded("clock", node, clock_offset=seconds) as fault:
+            self._set_clock(node, seconds)
+        return fault
+
+    def break_link(self, site: str, partner: str) -> Fault:
+        with self._recorded("link", site, peer=partner) as fault:
+            self._relays[site, partner].broken = True
         return fault
 
     def strike(self, kind: str, node: str) -> Fault:
-        pid, in_flight, ordered = self._pid(node), len(self._analysts.in_flight()), time.time()
-        if kind == "cut":
-            self._cluster.command("cut", node)
-        elif kind == "pause":
-            os.kill(pid, signal.SIGSTOP)
-        else:
-            self._watch.killed.add((node, pid))
-            self._dying[node] = _life(pid) or ""
-            os.kill(pid, signal.SIGKILL)
-        fault = Fault(kind, node, ordered, time.time(), in_flight)
-        self._record.faults.append(fault)
+        pid = self._pid(node)
+        with self._recorded(kind, node) as fault:
+            if kind == "cut":
+                self._cluster.command("cut", node)
+            elif kind == "pause":
+                os.kill(pid, signal.SIGSTOP)
+            elif kind == "stall":
+                self._stalled[node] = StalledDisk(pid)
+                time.sleep(SECONDS_TO_COUNT_AS_STALLED)
+            else:
+                self._watch.killed.add((node, pid))
+                self._dying[node] = _life(pid) or ""
+                os.kill(pid, signal.SIGKILL)
         return fault
 
     def stutter(self, pause: Fault) -> None:
@@ -103,12 +137,24 @@ class Saboteur:
             self._cluster.command("heal", fault.node)
         elif fault.kind == "pause":
             os.kill(pid, signal.SIGCONT)
+        elif fault.kind == "stall":
+            self._stalled.pop(fault.node).release()
+        elif fault.kind == "link":
+            self._relays[fault.node, fault.peer].broken = False
+        elif fault.kind == "clock":
+            self._set_clock(fault.node, 0)
+            self._record.skews += (Skew(fault.node, fault.clock_offset, fault.ordered, time.time()),)
         else:
             eventually(lambda: _life(pid) != self._dying[fault.node], 60, f"{fault.node} to die")
             if fault.node in self._cluster.sites:
                 self._witness_log(fault.node, fault.ordered - UNSYNCED_SECONDS)
             self._change_disk(fault.node, disk)
             self._cluster.command("start", fault.node)
+
+    def release_disks(self) -> None:
+        """A scenario that breaks off may leave some stalled."""
+        while self._stalled:
+            self._stalled.popitem()[1].release()
 
     def leader(self) -> str:
         def only_leader():
@@ -143,6 +189,33 @@ class Saboteur:
         for fault in returning:
             fault.recovered = time.time()
 
+    @contextmanager
+    def _recorded(self, kind: str, node: str, **details) -> Iterator[Fault]:
+        fault = Fault(kind, node, time.time(), math.inf, len(self._analysts.in_flight()), **details)
+        yield fault
+        fault.struck = time.time()
+        self._record.faults.append(fault)
+
+    def _set_clock(self, node: str, seconds: int) -> None:
+        def reading() -> float:
+            if node in self._watch.coordinators:
+                return self._watch.clock(node)
+            return instant(json.loads(next(self._lines_newest_first(node)))["time"])
+
+        clocks.set_offset(self._disk(node).parent, seconds)
+        eventually(lambda: abs(reading() - time.time() - seconds) < 10, 60, f"the clock of {node} to jump")
+
+    def _unlink(self, node: str, log: str) -> None:
+        if log == "Raft log":
+            files = list(self._disk(node).glob(RAFT_LOG))
+        else:
+            first, second = (sorted(each[node].glob("*.jsonl")) for each in (self._record.logs, self._record.log_copies))
+            files = {"boundary log": first, "second copy": second, "newest segments": first[-1:] + second[-1:]}[log]
+        if not files:
+            raise FileNotFoundError(f"{node} has no {log} to lose")
+        for file in files:
+            file.unlink(missing_ok=True)
+
     def _pid(self, node: str) -> int:
         description = self._cluster.description
         return (description["nodes"] | description["masters"])[node]["pid"]
@@ -160,11 +233,14 @@ class Saboteur:
 
     def _witness_log(self, site: str, settled: float) -> None:
         """Notes a line that must outlive the disk. Those of the last moments may never have been synced, or sent."""
+        for text in self._lines_newest_first(site):
+            if instant((line := json.loads(text))["time"]) < settled:
+                self._record.witnessed[site].add((line["seq"], hashlib.sha256(text).hexdigest()))
+                return
+
+    def _lines_newest_first(self, site: str) -> Iterator[bytes]:
         for file in sorted(Path(self._cluster.nodes[site]["boundary_log"]).glob("*.jsonl"), reverse=True):
-            for text in reversed(file.read_bytes().split(b"\n")[:-1]):
-                if instant((line := json.loads(text))["time"]) < settled:
-                    self._record.witnessed[site].add((line["seq"], hashlib.sha256(text).hexdigest()))
-                    return
+            yield from reversed(file.read_bytes().split(b"\n")[:-1])
 
     def _change_disk(self, node: str, disk: str) -> None:
         if disk == "kept":
@@ -174,6 +250,8 @@ class Saboteur:
             for file in sorted(folder.rglob("*")):
                 if file.is_file() and file.stat().st_size:
                     flip(file, {Random(place).randrange(file.stat().st_size) for place in range(5)})
+        elif disk == "logless":
+            self._unlink(node, "Raft log")
         elif disk in ("empty", "replaced"):
             # Spark may already have started a worker's next process, which is filling the folder again.
             shutil.rmtree(folder, ignore_errors="-worker-" in node)

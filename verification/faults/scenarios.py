@@ -6,19 +6,17 @@ from dataclasses import dataclass
 from random import Random
 from typing import Callable
 
+from . import machine_scenarios
 from .book import Book
 from .draws import draw_rounds
-from .record import Fault
+from .moves import OUTAGE_SECONDS, hold, leader_first, lift_all, load_before_an_outage, outage, tempt_to_forget
 from .stage import ITERATIONS, Inconclusive, Stage
 from .watch import INTERMEDIATES
 from .work import Chain, Joined, Reweighted, Weighted, Wide
 
 MIB = 2**20
 PAUSE_SECONDS = 30
-OUTAGE_SECONDS = 150
 NEAR_MISS_SECONDS = 110
-LEADER_CHANGE_SECONDS = 60
-MINORITY_SECONDS = 20
 ROT_SECONDS = 10
 SECONDS_TO_BE_SEEN = 0.5  # for every descent to be asked how far it has got
 ANSWER_SECONDS = 3  # for a site to answer all the open steps
@@ -30,7 +28,7 @@ def site_paused(stage: Stage) -> None:
     carriers = stage.burst()
     stage.await_round_trips(carriers, 10)
     stage.saboteur.publish(stage.book.publishers[0])
-    _hold(stage, stage.saboteur.strike("pause", stage.book.size.lenders[0]), PAUSE_SECONDS)
+    hold(stage, stage.saboteur.strike("pause", stage.book.size.lenders[0]), PAUSE_SECONDS)
 
 
 def site_killed(stage: Stage) -> None:
@@ -42,7 +40,7 @@ def site_killed(stage: Stage) -> None:
         stage.await_round_trips(carriers, 180)
         if stage.watch.gauges(site).get(INTERMEDIATES) == 0:
             raise Inconclusive(f"{site} holds no vector")
-        _hold(stage, stage.saboteur.strike("kill", site), 0)
+        hold(stage, stage.saboteur.strike("kill", site), 0)
         published.result()
 
 
@@ -54,7 +52,7 @@ def site_disks(stage: Stage) -> None:
     for disk in ("old", "empty", "corrupt"):
         stage.await_round_trips(stage.carriers(2, ITERATIONS), 10)
         stage.saboteur.publish(site)
-        _hold(stage, stage.saboteur.strike("kill", site), 0, disk)
+        hold(stage, stage.saboteur.strike("kill", site), 0, disk)
         stage.await_fresh_results()
 
 
@@ -65,7 +63,7 @@ def replaced(stage: Stage) -> None:
     saboteur.publish(site)
     for node in (site, None):
         stage.await_round_trips(stage.carriers(2, ITERATIONS), 10)
-        _hold(stage, saboteur.strike("kill", node or saboteur.leader()), 0, "replaced")
+        hold(stage, saboteur.strike("kill", node or saboteur.leader()), 0, "replaced")
         stage.await_fresh_results()
 
 
@@ -89,21 +87,21 @@ def rot_then_death(stage: Stage) -> None:
         stage.await_round_trips(carriers, 10)
         stage.saboteur.rot(site, 5)
         stage.await_further_round_trips(carriers[0], 2, ROT_SECONDS)
-        _hold(stage, stage.saboteur.strike("kill", site), 0)
+        hold(stage, stage.saboteur.strike("kill", site), 0)
 
 
 def log_archive(stage: Stage) -> None:
     """A partner archives its log and is killed, three times. Its old disk holds half a segment that is long archived."""
     saboteur, site = stage.saboteur, stage.book.publishers[-1]
     saboteur.give_archive(site)
-    _hold(stage, saboteur.strike("kill", site), 0)
+    hold(stage, saboteur.strike("kill", site), 0)
     stage.await_round_trips(stage.burst(), 10)
     saboteur.back_up(site)
     saboteur.publish(site)
     for disk in ("old", "empty", "corrupt"):
         stage.await_archived(site, 1)
         stage.await_round_trips([stage.analysts.place(stage.carrier_at(site))], 5)
-        _hold(stage, saboteur.strike("kill", site), 0, disk)
+        hold(stage, saboteur.strike("kill", site), 0, disk)
     stage.await_archived(site, 1)
 
 
@@ -122,7 +120,7 @@ def late_replies(stage: Stage) -> None:
             saboteur.lift(death)
             saboteur.await_site(death.node)
         saboteur.stutter(pause)
-        _hold(stage, pause, 0)
+        hold(stage, pause, 0)
     _answer_one_try_late(stage, slow, others[0])
 
 
@@ -134,7 +132,7 @@ def leader_lost(stage: Stage) -> None:
         stage.await_round_trips(stage.carriers(2, ITERATIONS), 10)
         fault = stage.saboteur.strike(kind, stage.saboteur.leader())
         stage.saboteur.leader()
-        _hold(stage, fault, seconds)
+        hold(stage, fault, seconds)
 
 
 def resumed(stage: Stage) -> None:
@@ -144,13 +142,13 @@ def resumed(stage: Stage) -> None:
     stage.await_round_trips(carriers, 10)
     saboteur.publish(site)
     stage.await_round_trips(carriers, 170)
-    _hold(stage, saboteur.strike("kill", saboteur.leader()), 5)
+    hold(stage, saboteur.strike("kill", saboteur.leader()), 5)
     stage.await_end(carriers)
     carriers = stage.carriers(2, ITERATIONS)
     stage.await_round_trips(carriers, 10)
     saboteur.publish(site)
     stage.await_round_trips(carriers, 170)
-    _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (saboteur.leader(), site)])
+    lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (saboteur.leader(), site)])
 
 
 def mid_loop(stage: Stage) -> None:
@@ -179,7 +177,7 @@ def mid_loop(stage: Stage) -> None:
             saboteur.lift(delay)
         if (kind, node) == ("pause", lender):
             saboteur.publish(stage.book.publishers[0])
-        _hold(stage, fault, seconds, disk)
+        hold(stage, fault, seconds, disk)
         stage.await_end(orders)
     orders = stage.descents_under_way()
     saboteur.rot(lender, 5).aimed_at_loop = True
@@ -195,15 +193,15 @@ def coordinator_disks(stage: Stage) -> None:
     for node in stage.watch.coordinators:
         saboteur.back_up(node)
     stage.await_fresh_results()
-    _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in stage.watch.coordinators])
+    lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in stage.watch.coordinators])
     for disk in ("empty", "old"):
-        _tempt_to_forget(stage, disk)
+        tempt_to_forget(stage, disk)
     # Having caught up, a node must also count again: the two that are left have to carry on by themselves.
     follower = next(node for node in stage.watch.coordinators if node != saboteur.leader())
-    _hold(stage, saboteur.strike("kill", follower), 0, "empty")
-    fault = saboteur.strike("kill", next(node for node in _leader_first(stage) if node != follower))
+    hold(stage, saboteur.strike("kill", follower), 0, "empty")
+    fault = saboteur.strike("kill", next(node for node in leader_first(stage) if node != follower))
     stage.await_fresh_results()
-    _hold(stage, fault, 0)
+    hold(stage, fault, 0)
 
 
 def coordinator_restored(stage: Stage) -> None:
@@ -215,9 +213,9 @@ def coordinator_restored(stage: Stage) -> None:
         saboteur.back_up(node)
     stage.await_fresh_results()
     time.sleep(WITNESS_SECONDS)
-    _tempt_to_forget(stage, "restored")
+    tempt_to_forget(stage, "restored")
     stage.await_fresh_results()
-    _hold(stage, saboteur.strike("kill", saboteur.leader()), 0, "corrupt")
+    hold(stage, saboteur.strike("kill", saboteur.leader()), 0, "corrupt")
 
 
 def blackout(stage: Stage) -> None:
@@ -226,9 +224,9 @@ def blackout(stage: Stage) -> None:
     stage.await_round_trips(stage.burst(), 10)
     saboteur.publish(stage.book.publishers[0])
     for kind, seconds in (("kill", 0), ("pause", PAUSE_SECONDS)):
-        _hold(stage, saboteur.strike(kind, coordinator), seconds)
+        hold(stage, saboteur.strike(kind, coordinator), seconds)
         stage.await_round_trips(stage.carriers(2, 60), 10)
-    _lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (coordinator, *stage.book.size.sites)])
+    lift_all(stage, [(saboteur.strike("kill", node), "kept") for node in (coordinator, *stage.book.size.sites)])
 
 
 def long_chain(stage: Stage) -> None:
@@ -237,7 +235,7 @@ def long_chain(stage: Stage) -> None:
     stage.await_round_trips(stage.burst(), 10)
     stage.saboteur.publish(stage.book.publishers[0])
     stage.await_round_trips([chain], 200)
-    _hold(stage, stage.saboteur.strike("kill", stage.book.size.lenders[0]), 0)
+    hold(stage, stage.saboteur.strike("kill", stage.book.size.lenders[0]), 0)
 
 
 def joins(stage: Stage) -> None:
@@ -248,7 +246,7 @@ def joins(stage: Stage) -> None:
         order = stage.analysts.place(Joined("bureau", 31 + 5 * n))
         stage.await_masked_rows(order)
         time.sleep(0.3)
-        _hold(stage, saboteur.strike(kind, node or saboteur.leader()), 10 * (kind == "cut"))
+        hold(stage, saboteur.strike(kind, node or saboteur.leader()), 10 * (kind == "cut"))
         stage.await_end([order])
     for site in (stage.book.publishers[0], partner):
         running = stage.carriers(1, 60)
@@ -270,18 +268,18 @@ def workers_lost(stage: Stage) -> None:
         ("kill", site, 0, "empty"),
     ):
         stage.await_round_trips(stage.carriers(2, 60), 10)
-        _hold(stage, saboteur.strike(kind, node), seconds, disk)
+        hold(stage, saboteur.strike(kind, node), seconds, disk)
 
 
 def outages(stage: Stage) -> None:
     """A partner is cut off for 150 s, and then a lender. Each time the leader is killed at 60 s."""
     for site in (stage.book.publishers[-1], stage.book.publishers[1]):
-        _outage(stage, site)
+        outage(stage, site)
 
 
 def lender_outage(stage: Stage) -> None:
     """The second half of `outages`."""
-    _outage(stage, stage.book.publishers[1])
+    outage(stage, stage.book.publishers[1])
 
 
 def near_miss(stage: Stage) -> None:
@@ -290,14 +288,14 @@ def near_miss(stage: Stage) -> None:
     stage.await_round_trips(stage.burst(), 10)
     fault = stage.saboteur.strike("cut", site)
     stage.saboteur.publish(site)
-    _hold(stage, fault, NEAR_MISS_SECONDS)
+    hold(stage, fault, NEAR_MISS_SECONDS)
 
 
 def absences(stage: Stage) -> None:
     """A partner is dead for 150 s, and then a lender is paused for as long. The only coordinator stays up."""
     for kind, site in (("kill", stage.book.publishers[-1]), ("pause", stage.book.publishers[1])):
-        _load_before_an_outage(stage, site)
-        _hold(stage, stage.saboteur.strike(kind, site), OUTAGE_SECONDS)
+        load_before_an_outage(stage, site)
+        hold(stage, stage.saboteur.strike(kind, site), OUTAGE_SECONDS)
         stage.await_fresh_results()
 
 
@@ -314,7 +312,7 @@ def memory(stage: Stage) -> None:
     cancel_some()
     fault = stage.saboteur.strike("kill", stage.saboteur.leader())
     cancel_some()
-    _hold(stage, fault, 0)
+    hold(stage, fault, 0)
     stage.saboteur.publish(stage.book.publishers[0])
 
 
@@ -339,29 +337,13 @@ def random_faults(stage: Stage) -> None:
         stage.await_round_trips(stage.carriers(4, 40), 3)
         if each.publisher:
             saboteur.publish(each.publisher)
-        ranked, faults = dict(enumerate(_leader_first(stage))), []
+        ranked, faults = dict(enumerate(leader_first(stage))), []
         for harm in each.harms:
             faults.append((saboteur.strike(harm.kind, ranked.get(harm.target, harm.target)), harm.disk))
             time.sleep(harm.seconds_to_next)
         time.sleep(each.seconds)
-        _lift_all(stage, faults)
+        lift_all(stage, faults)
         stage.await_fresh_results()
-
-
-def _load_before_an_outage(stage: Stage, site: str) -> None:
-    stage.await_round_trips(stage.burst(), 10)
-    stage.saboteur.publish(site)
-    # Something must be under way at the site itself, so that it has vectors to give up.
-    stage.await_round_trips([stage.analysts.place(stage.carrier_at(site))], 5)
-
-
-def _outage(stage: Stage, site: str) -> None:
-    _load_before_an_outage(stage, site)
-    fault = stage.saboteur.strike("cut", site)
-    _sleep_until(fault.struck + LEADER_CHANGE_SECONDS)
-    stage.saboteur.lift(stage.saboteur.strike("kill", stage.saboteur.leader()))
-    _hold(stage, fault, OUTAGE_SECONDS)
-    stage.await_fresh_results()
 
 
 def _answer_one_try_late(stage: Stage, slow: str, other: str) -> None:
@@ -376,39 +358,7 @@ def _answer_one_try_late(stage: Stage, slow: str, other: str) -> None:
     saboteur.await_site(other)
     saboteur.lift(cut)
     time.sleep(2 * ANSWER_SECONDS)
-    _hold(stage, pause, 0)
-
-
-def _tempt_to_forget(stage: Stage, disk: str) -> None:
-    """Two coordinators alone know some results. One loses them and the other dies: the rest must not go on without."""
-    saboteur = stage.saboteur
-    leader, forgetful, lagging = _leader_first(stage)
-    lag = saboteur.strike("cut", lagging)
-    stage.await_fresh_results()
-    loss, death = saboteur.strike("kill", forgetful), saboteur.strike("kill", leader)
-    saboteur.lift(loss, disk)
-    saboteur.lift(lag)
-    _hold(stage, death, MINORITY_SECONDS)
-
-
-def _leader_first(stage: Stage) -> list[str]:
-    leader = stage.saboteur.leader()
-    return sorted(stage.watch.coordinators, key=lambda node: node != leader)
-
-
-def _hold(stage: Stage, fault: Fault, seconds: float, disk="kept") -> None:
-    _sleep_until(fault.struck + seconds)
-    _lift_all(stage, [(fault, disk)])
-
-
-def _lift_all(stage: Stage, faults: list[tuple[Fault, str]]) -> None:
-    for fault, disk in faults:
-        stage.saboteur.lift(fault, disk)
-    stage.saboteur.await_recovery()
-
-
-def _sleep_until(moment: float) -> None:
-    time.sleep(max(0, moment - time.time()))
+    hold(stage, pause, 0)
 
 
 def _carriers_beyond_budget(book: Book) -> int:
@@ -432,6 +382,7 @@ class Scenario:
     budget: Callable[[Book], int] = _usual_budget
     workers: int = 0
     masked_joins: bool = False
+    separate_clocks: bool = False
 
 
 # The longest come first, so that clusters that run side by side end together.
@@ -442,6 +393,12 @@ SCENARIOS = {
     "absences": Scenario(absences, coordinators=1),
     "coordinator-disks": Scenario(coordinator_disks),
     "workers-lost": Scenario(workers_lost, coordinators=1, workers=3),
+    "link-down": Scenario(machine_scenarios.link_down, coordinators=1, masked_joins=True),
+    "stalled-site": Scenario(machine_scenarios.stalled_site, coordinators=1),
+    "clocks-in-an-outage": Scenario(machine_scenarios.clocks_in_an_outage, separate_clocks=True),
+    "clock-jumps": Scenario(machine_scenarios.clock_jumps, separate_clocks=True),
+    "stalled-coordinators": Scenario(machine_scenarios.stalled_coordinators),
+    "vanished-logs": Scenario(machine_scenarios.vanished_logs),
     "leader-lost": Scenario(leader_lost),
     "resumed": Scenario(resumed),
     "joins": Scenario(joins, masked_joins=True),
@@ -456,6 +413,7 @@ SCENARIOS = {
     "crowd": Scenario(crowd, coordinators=1),
     "long-chain": Scenario(long_chain, coordinators=1),
     "late-replies": Scenario(late_replies, coordinators=1),
+    "vanished-logs-alone": Scenario(machine_scenarios.vanished_logs, coordinators=1),
     "site-paused": Scenario(site_paused, coordinators=1),
     "site-killed": Scenario(site_killed, coordinators=1),
     "memory": Scenario(memory, budget=_tight_budget),

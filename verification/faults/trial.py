@@ -5,7 +5,7 @@ import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -16,6 +16,7 @@ from .analysts import Analysts
 from .book import Book
 from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, results
 from .checks.findings import Findings
+from .clocks import separate_clocks
 from .record import Record
 from .saboteur import Saboteur
 from .scenarios import MIB, Scenario
@@ -46,11 +47,12 @@ class Trial:
         options = {"coordinators": scenario.coordinators, "site_memory": f"{record.budget // MIB}MiB"}
         options |= {"workers": f"{self.book.size.lenders[0]}={scenario.workers}"} if scenario.workers else {}
         options |= {"allow_masked_joins": True} if scenario.masked_joins else {}
-        with running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
+        clocks = separate_clocks() if scenario.separate_clocks else nullcontext()
+        with clocks, running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
             record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites}
             record.log_copies = {site: _copy_of_log(cluster, site) for site in cluster.sites}
             anchors = self._play(scenario.play, cluster, record, findings)
-            outputs = {name: Path(node["output"]).read_bytes() for name, node in cluster.nodes.items()}
+            outputs = {name: _all_output(Path(node["output"])) for name, node in cluster.nodes.items()}
             record.out_of_memory = {name for name, output in outputs.items() if b"OutOfMemoryError" in output}
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
@@ -81,6 +83,8 @@ class Trial:
                 findings.violate("inconclusive", str(reason))
             except (TimeoutError, CommandFailed, ProcessLookupError) as reason:
                 findings.violate("recovers", str(reason))
+            finally:
+                saboteur.release_disks()
             try:
                 broken = "recovers" in findings.violations
                 analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
@@ -119,6 +123,11 @@ def await_idle(watch: Watch, cluster: Cluster) -> None:
 def _idle(watch: Watch, cluster: Cluster) -> bool:
     readings = map(watch.gauges, cluster.sites)
     return all([gauges.get(name) for name in (INTERMEDIATES, SPILLED, VERSIONS)] == [0, 0, 1] for gauges in readings)
+
+
+def _all_output(file: Path) -> bytes:
+    """With what the saboteur has moved away."""
+    return b"".join(part.read_bytes() for part in file.parent.glob(f"{file.name}*"))
 
 
 def _copy_of_log(cluster: Cluster, site: str) -> Path:

@@ -10,6 +10,7 @@ import time
 import urllib.error
 import urllib.request
 from contextlib import closing, suppress
+from email.utils import parsedate_to_datetime
 from http.client import HTTPException
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -55,8 +56,12 @@ class Watch:
         return sorted(name for name in self._cluster.nodes if name.startswith("coordinator"))
 
     def health(self, coordinator: str) -> dict:
-        page = self._fetch(self._cluster.description["api"][self.coordinators.index(coordinator)] + "/health")
-        return json.loads(page or "{}")
+        return json.loads(self._fetch(self._health_address(coordinator)) or "{}")
+
+    def clock(self, coordinator: str) -> float:
+        """The date on its reply, or NaN if it does not answer."""
+        date = self._fetch(self._health_address(coordinator), header="Date")
+        return parsedate_to_datetime(date).timestamp() if date else math.nan
 
     def gauges(self, site: str) -> dict[str, float]:
         """Nothing if the site does not answer."""
@@ -109,14 +114,17 @@ class Watch:
         self._record.last[node, gauge] = value
         self._record.highest[node, gauge] = max(value, self._record.highest.get((node, gauge), 0))
 
-    def _fetch(self, address: str) -> str:
+    def _health_address(self, coordinator: str) -> str:
+        return self._cluster.description["api"][self.coordinators.index(coordinator)] + "/health"
+
+    def _fetch(self, address: str, header: str | None = None) -> str:
         with suppress(OSError, HTTPException):
             try:
                 page = self._web.open(address, timeout=REPLY_SECONDS)
             except urllib.error.HTTPError as refusal:
                 page = refusal
             with page:
-                return page.read().decode()
+                return page.headers[header] if header else page.read().decode()
         return ""
 
     def _repeat(self, reading, gap: float) -> None:

@@ -161,7 +161,7 @@ def _met_a_sites_death(record: Record, order: Order) -> bool:
 def _unstored(record: Record, times: dict[int, float]) -> int:
     """A leader may go on with its sites after a fault has left it without a majority."""
     end = max(times.values())
-    harms = [fault.ordered for fault in record.faults if _hits_a_coordinator(fault) and end <= fault.recovered]
+    harms = [fault.ordered for fault in record.faults if fault.may_cost_a_leader and end <= fault.recovered]
     return sum(time > min([end, *harms]) - SECONDS_TO_STORE_A_REPLY for time in times.values())
 
 
@@ -170,15 +170,11 @@ def _check_that_it_was_resumed(record: Record, order: Order, first_attempt: Step
     if order.result["attempt"] == 1 or 0 not in first_attempt or _unstored(record, first_attempt[0]) == len(first_attempt[0]):
         return
     if not any(
-        fault.disk != "kept" or (fault.kind in ("kill", "rot") and not _hits_a_coordinator(fault))
+        fault.disk != "kept" or (fault.kind in ("kill", "rot") and not fault.may_cost_a_leader)
         for fault in record.faults
         if fault.ordered < order.ending.received
     ):
         findings.violate("resumes", f"{order} began again, though its first attempt could have been carried on")
-
-
-def _hits_a_coordinator(fault: Fault) -> bool:
-    return fault.node.startswith("coordinator")
 
 
 def _checkpoints(order: Order) -> int:

@@ -1,6 +1,7 @@
 """Promise 4: what was acknowledged stays, and every accepted job ends, in failure only for a reason."""
 
 from collections import Counter
+from itertools import combinations
 
 from ..modellers import Chaotic
 from ..record import Order, Record
@@ -17,6 +18,7 @@ def check(record: Record, findings: Findings) -> None:
         _check_permanence(order, findings)
         _check_end(record, order, findings)
     _check_the_cut_off(record, findings)
+    _check_the_stalled(record, findings)
     ends = Counter(order.code or order.result.get("state", "never ended") for order in record.orders)
     exchanges = sum(len(order.exchanges) for order in record.orders)
     findings.figures.append(
@@ -54,6 +56,16 @@ def _check_the_cut_off(record: Record, findings: Findings) -> None:
                             findings.violate("deposed", f"{fault.node} accepted {order} while it was cut off")
     if asked:
         findings.figures.append(f"{asked} submissions of new jobs went to a coordinator that was cut off")
+
+
+def _check_the_stalled(record: Record, findings: Findings) -> None:
+    """While most of the coordinators' disks sync nothing, no new job can be durable."""
+    stalls = [fault for fault in record.faults if fault.kind == "stall" and fault.node in record.apis]
+    for majority in combinations(stalls, len(record.apis) // 2 + 1):
+        since, until = max(fault.struck for fault in majority), min(fault.lifted for fault in majority)
+        for order in record.orders:
+            if any(since < order.placed and each.received < until for each in order.acceptances):
+                findings.violate("durable", f"{order} was accepted while most of the ledger's disks were stalled")
 
 
 def _check_permanence(order: Order, findings: Findings) -> None:
@@ -103,5 +115,5 @@ def _may_have_lost_its_version(record: Record, order: Order) -> bool:
 
 def _may_start_over(record: Record, order: Order) -> bool:
     """Only if its leader may have gone, or the version that it had pinned."""
-    lost_a_leader = any(fault.node.startswith("coordinator") and order.met(fault) for fault in record.faults)
+    lost_a_leader = any(fault.may_cost_a_leader and order.met(fault) for fault in record.faults)
     return lost_a_leader or _may_have_lost_its_version(record, order)

@@ -4,7 +4,7 @@ from statistics import median
 
 from ..modellers import ModellersLoop
 from ..record import Fault, Order, Record, instant
-from ..work import Model, sites_of
+from ..work import Joined, Model, sites_of
 from .findings import Findings
 
 DEADLINE_SECONDS = 120
@@ -21,11 +21,12 @@ def check(record: Record, findings: Findings) -> None:
     for fault in record.faults:
         if (
             fault.node in record.book.size.sites
+            and fault.kind != "clock"
             and DEADLINE_SECONDS + GRACE_SECONDS < fault.lifted - fault.struck < 1e6
         ):
             ended = [order for order in record.orders if order.ending]
-            needing = [order for order in ended if fault.node in sites_of(order.work, record.book)]
-            _check_those_in_need(fault, needing, findings)
+            needing = [order for order in ended if _may_need(record, order, fault)]
+            _check_those_in_need(fault, _without_built_products(fault, needing), findings)
             _check_the_others(fault, [order for order in ended if order not in needing], findings)
             if fault.intermediates_when_lifted:
                 findings.violate(
@@ -33,10 +34,24 @@ def check(record: Record, findings: Findings) -> None:
                 )
 
 
+def _may_need(record: Record, order: Order, fault: Fault) -> bool:
+    sites = sites_of(order.work, record.book)
+    if fault.kind == "link":
+        return isinstance(order.work, Joined) and {fault.node, fault.peer} <= sites
+    return fault.kind != "clock" and fault.node in sites
+
+
+def _without_built_products(fault: Fault, orders: list[Order]) -> list[Order]:
+    """A masked product that was asked for before its link broke may be there already."""
+    asked = {order.work for order in orders if fault.kind == "link" and order.placed < fault.struck}
+    return [order for order in orders if order.work not in asked]
+
+
 def _was_due(record: Record, order: Order) -> bool:
-    ended = min(instant(order.result["ended_at"]), order.ending.received)
+    said = order.result["ended_at"]
+    ended = min(max((record.true_time(node, said) for node in record.apis), default=instant(said)), order.ending.received)
     return any(
-        fault.node in sites_of(order.work, record.book) and fault.ordered + DEADLINE_SECONDS <= ended <= fault.recovered
+        _may_need(record, order, fault) and fault.ordered + DEADLINE_SECONDS <= ended <= fault.recovered
         for fault in record.faults
     )
 

@@ -10,13 +10,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from ...faults.checks import boundary, explanations, ledger, loops, perimeter
+from ...faults.checks import boundary, explanations, ledger, loops, outages, perimeter
 from ...faults.checks.findings import Findings
 from ...faults.modellers import Poisson
-from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record
+from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record, Skew
 from ...faults.sizes import SIZES
 from ...faults.watch import listening_ports, memory_cap, recovery_pieces
-from ...faults.work import Products
+from ...faults.work import Joined, Products
 from ...harness.command import ROOT
 
 AWAY = {"code": "SITE_UNREACHABLE", "message": "lender-05 has been silent", "hint": "Submit it again."}
@@ -56,6 +56,38 @@ def test_a_coordinator_that_is_cut_off_may_accept_no_new_job(node, struck, wrong
     cut = Fault("cut", node, struck, struck, 0, lifted=40)
     record = record_of((50, {"state": "COMPLETED"}), faults=[cut], apis={"one": "host:1", "two": "host:2"})
     assert violated(ledger, record) == ({"deposed"} if wrong else set())
+
+
+@pytest.mark.parametrize("node, struck, wrong", [("two", 5, True), ("two", 11, False), ("lender-05", 5, False)])
+def test_no_job_may_be_accepted_while_two_of_three_disks_are_stalled(node, struck, wrong):
+    stalls = [Fault("stall", "one", 5, 5, 0, lifted=40), Fault("stall", node, struck, struck, 0, lifted=40)]
+    record = record_of((50, {"state": "COMPLETED"}), faults=stalls, apis=dict.fromkeys(["one", "two", "three"]))
+    assert violated(ledger, record) == ({"durable"} if wrong else set())
+
+
+@pytest.mark.parametrize("kind, wrong", [("kill", False), ("clock", True)])
+def test_a_clock_that_jumps_excuses_no_new_attempt(kind, wrong):
+    record = record_of((50, {"state": "COMPLETED", "attempt": 2}), faults=[Fault(kind, "coordinator-1", 20, 20, 1)])
+    assert violated(ledger, record) == ({"first-attempt"} if wrong else set())
+
+
+@pytest.mark.parametrize(
+    "kind, peer, work, wrong",
+    [
+        ("stall", None, Products(("loans",), 1), False),
+        ("clock", None, Products(("loans",), 1), True),
+        ("link", "partner-1", Joined("bureau", 1), False),
+        ("link", "partner-2", Joined("bureau", 1), True),
+        ("link", "partner-1", Products(("loans", "bureau"), 1), True),
+    ],
+)
+def test_a_job_may_fail_only_for_what_it_needs_whatever_the_leaders_clock_says(monkeypatch, kind, peer, work, wrong):
+    monkeypatch.setattr(outages, "sites_of", lambda *_: {"lender-05", "partner-1"})
+    end = 135, {"state": "FAILED", "error": AWAY, "ended_at": "1970-01-01T00:00:30Z"}
+    faults, skews = [Fault(kind, "lender-05", 5, 5, 0, peer=peer)], (Skew("one", -100, 0, 200),)
+    record = record_of(end, faults=faults, apis={"one": "host:1"}, skews=skews)
+    record.orders[0].work = work
+    assert violated(outages, record) == ({"not-before-120-s"} if wrong else set())
 
 
 @pytest.mark.parametrize("status, wrong", [(409, False), (503, False), (202, True)])

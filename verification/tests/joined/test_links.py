@@ -1,7 +1,7 @@
 """The link between two sites fails, while the coordinator hears both. Each test waits for over two minutes."""
 
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
@@ -9,7 +9,18 @@ import pytest
 from ...harness.api import ENDED
 from ...harness.cluster import eventually, running_cluster
 from ...harness.data import key_of, write_csv, write_split
-from .relay import relayed
+from ...harness.relay import interpose
+
+
+@contextmanager
+def relayed(cluster, site, partner):
+    """Restarts the site, which from then on dials the partner through a relay."""
+    relay = interpose(cluster, site, partner)
+    with relay.listener:
+        cluster.kill(site)
+        eventually(lambda: cluster.command("start", site, check=False).returncode == 0, 30, f"{site} to start")
+        eventually(lambda: cluster.is_ready(site), 60, f"{site} to serve")
+        yield relay
 
 
 @pytest.fixture

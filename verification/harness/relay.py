@@ -1,12 +1,12 @@
-"""The link from one site to a partner, which a test can slow down or break while the coordinator hears both."""
+"""The link from one site to a partner, which can be slowed down or broken while the coordinator hears both."""
 
 import json
 import socket
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
-from ...harness.cluster import Cluster, eventually
+from .cluster import Cluster
 
 
 class Relay:
@@ -17,20 +17,20 @@ class Relay:
         self.listener = socket.create_server(("127.0.0.1", 0))
         threading.Thread(target=self._serve, args=[port], daemon=True).start()
 
-    def _serve(self, port):
+    def _serve(self, port: int) -> None:
         while self.listener.fileno() >= 0:
             with suppress(OSError):
                 caller, _ = self.listener.accept()
                 threading.Thread(target=self._connect, args=[caller, port], daemon=True).start()
 
-    def _connect(self, caller, port):
+    def _connect(self, caller: socket.socket, port: int) -> None:
         with suppress(OSError), caller:
             if not self.broken:
                 with socket.create_connection(("127.0.0.1", port)) as host:
                     threading.Thread(target=self._copy, args=[host, caller], daemon=True).start()
                     self._copy(caller, host)
 
-    def _copy(self, source, sink):
+    def _copy(self, source: socket.socket, sink: socket.socket) -> None:
         with suppress(OSError):
             while (chunk := source.recv(8192)) and not self.broken:
                 sink.sendall(chunk)
@@ -41,17 +41,12 @@ class Relay:
                 end.shutdown(socket.SHUT_RDWR)
 
 
-@contextmanager
-def relayed(cluster: Cluster, site: str, partner: str):
-    """Restarts the site, which from then on dials the partner through a relay."""
+def interpose(cluster: Cluster, site: str, partner: str) -> Relay:
+    """From its next start on, the site dials the partner through this relay."""
     file = cluster.folder / "nodes" / site / "config.json"
     config = json.loads(file.read_text())
     (address,) = (entry for entry in config["partners"] if entry["name"] == partner)
     relay = Relay(address["port"])
-    with relay.listener:
-        address["port"] = relay.listener.getsockname()[1]
-        file.write_text(json.dumps(config))
-        cluster.kill(site)
-        eventually(lambda: cluster.command("start", site, check=False).returncode == 0, 30, f"{site} to start")
-        eventually(lambda: cluster.is_ready(site), 60, f"{site} to serve")
-        yield relay
+    address["port"] = relay.listener.getsockname()[1]
+    file.write_text(json.dumps(config))
+    return relay
