@@ -228,7 +228,7 @@ class Saboteur:
         return not workers or self._watch.gauges(self._record.book.size.lenders[0]).get(WORKERS) == workers
 
     def _unharmed(self) -> list[str]:
-        harmed = {fault.node for fault in self._record.faults if fault.lifted == math.inf}
+        harmed = {fault.node for fault in self._record.faults if fault.lifted == math.inf and fault.kind != "clock"}
         return [node for node in self._watch.coordinators if node not in harmed]
 
     def _witness_log(self, site: str, settled: float) -> None:
