@@ -1,5 +1,6 @@
 package org.larkspur.coordinator;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +31,11 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
     @Override
     public Map<String, byte[]> withPrefix(String prefix) {
         return ledger.valuesWithPrefix(prefix);
+    }
+
+    @Override
+    public Duration leastAge(String key) {
+        return ledger.timeSincePut(key);
     }
 
     @Override

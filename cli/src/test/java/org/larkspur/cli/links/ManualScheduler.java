@@ -14,6 +14,7 @@ import org.larkspur.protocol.link.Scheduler;
 final class ManualScheduler implements Scheduler {
     private final List<Runnable> tasks = new CopyOnWriteArrayList<>();
     private final Supplier<Duration> elapsed;
+    private volatile Instant origin = Instant.EPOCH;
     private boolean paused;
 
     ManualScheduler(Supplier<Duration> elapsed) {
@@ -27,7 +28,7 @@ final class ManualScheduler implements Scheduler {
 
     @Override
     public Instant now() {
-        return Instant.EPOCH.plus(elapsed.get());
+        return origin.plus(elapsed.get());
     }
 
     @Override
@@ -35,6 +36,10 @@ final class ManualScheduler implements Scheduler {
         assertThat(period).isEqualTo(AwakeClock.TICK);
         tasks.add(task);
         return () -> tasks.remove(task);
+    }
+
+    void moveWallClock(Duration by) {
+        origin = Instant.EPOCH.plus(by);
     }
 
     void setPaused(boolean paused) {

@@ -1,14 +1,32 @@
 package org.larkspur.cli.links;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.larkspur.coordinator.federation.SiteRegister;
 
 /** Stands for the ledger that all coordinators share. */
 final class MemoryRegister implements SiteRegister {
     private final Map<String, byte[]> entries = new ConcurrentHashMap<>();
+    private final Map<String, Duration> putAt = new ConcurrentHashMap<>();
+    private final Supplier<Duration> elapsed;
+
+    MemoryRegister() {
+        this(() -> Duration.ZERO);
+    }
+
+    MemoryRegister(Supplier<Duration> elapsed) {
+        this.elapsed = elapsed;
+    }
+
+    @Override
+    public Duration leastAge(String key) {
+        Duration now = elapsed.get();
+        return now.minus(putAt.getOrDefault(key, now));
+    }
 
     @Override
     public Map<String, byte[]> withPrefix(String prefix) {
@@ -20,6 +38,7 @@ final class MemoryRegister implements SiteRegister {
     @Override
     public CompletableFuture<Void> put(String key, byte[] value) {
         entries.put(key, value);
+        putAt.put(key, elapsed.get());
         return CompletableFuture.completedFuture(null);
     }
 }

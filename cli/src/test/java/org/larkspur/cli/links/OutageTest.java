@@ -11,6 +11,7 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -134,6 +135,18 @@ class OutageTest {
         world.advance(2);
         world.hub(SECOND).lead(2);
         assertFailsBetween(58, 68, world.opening(SECOND, "job", LOANS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-31, 31})
+    void theDeadlineHoldsWhenTheNextLeadersClockIsWrong(int days) throws Exception {
+        world.started().cut(LENDER);
+        world.clockOf(SECOND).moveWallClock(Duration.ofDays(days));
+        world.advance(60);
+        world.kill(FIRST);
+        world.advance(10);
+        world.hub(SECOND).lead(2);
+        assertFailsBetween(50, 60, world.opening(SECOND, "job", LOANS));
     }
 
     @Test

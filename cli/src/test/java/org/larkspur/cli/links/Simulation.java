@@ -60,7 +60,7 @@ final class Simulation implements AutoCloseable {
     private final Map<String, ManualScheduler> clocks = new LinkedHashMap<>();
     private final Set<String> cutOff = new HashSet<>();
     private final Set<TestSite> running = new LinkedHashSet<>();
-    SiteRegister register = new MemoryRegister();
+    SiteRegister register = new MemoryRegister(() -> this.elapsed);
     private final Map<Thread, Future<?>> jobs = new HashMap<>();
     private volatile Duration elapsed = Duration.ZERO;
 
@@ -275,7 +275,7 @@ final class Simulation implements AutoCloseable {
                         link.coordinator.equals(node) || link.site.name().equals(node));
     }
 
-    private ManualScheduler clockOf(String node) {
+    ManualScheduler clockOf(String node) {
         return clocks.computeIfAbsent(node, _ -> new ManualScheduler(() -> elapsed));
     }
 }

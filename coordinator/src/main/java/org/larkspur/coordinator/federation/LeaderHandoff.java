@@ -50,7 +50,9 @@ final class LeaderHandoff {
         Map<String, byte[]> entries = register.withPrefix(PREFIX);
         Wire.Roll roll = Messages.parse(
                 Wire.Roll.getDefaultInstance(), ByteString.copyFrom(entries.getOrDefault(ROLL, new byte[0])));
-        Duration ago = Duration.ofMillis(Math.max(0, scheduler.now().toEpochMilli() - roll.getEpochMillis()));
+        // The last leader's clock may have been ahead of this one.
+        Duration ago = Duration.ofMillis(
+                Math.max(register.leastAge(ROLL).toMillis(), scheduler.now().toEpochMilli() - roll.getEpochMillis()));
         recorded.clear();
         for (Member member : members) {
             byte[] bytes = entries.get(ANNOUNCEMENT + member.site());

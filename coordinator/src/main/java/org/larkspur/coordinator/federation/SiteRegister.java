@@ -1,11 +1,17 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Where a leader leaves what its successor must know of the sites. Only the leader writes. */
 public interface SiteRegister {
     Map<String, byte[]> withPrefix(String prefix);
+
+    /** How old the key's value is at least, whatever the wall clocks say. */
+    default Duration leastAge(String key) {
+        return Duration.ZERO;
+    }
 
     /** Does not block. The future completes once the value is durable. */
     CompletableFuture<Void> put(String key, byte[] value);

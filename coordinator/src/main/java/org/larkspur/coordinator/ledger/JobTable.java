@@ -38,6 +38,9 @@ public final class JobTable implements Closeable {
     private final Database database;
     private final JobRows rows;
     private final Map<String, byte[]> values = new HashMap<>();
+    /** When this process applied each value. It is no part of the replicated state. */
+    private final Map<String, Long> putAtNanos = new HashMap<>();
+
     private TermIndex lastEntry;
     private long term;
     private long clock;
@@ -208,6 +211,10 @@ public final class JobTable implements Closeable {
         return jobsIn(rows.newestOf(analyst, before, limit));
     }
 
+    synchronized Duration timeSincePut(String key, long nowNanos) {
+        return Duration.ofNanos(nowNanos - putAtNanos.getOrDefault(key, nowNanos));
+    }
+
     synchronized Map<String, byte[]> valuesWithPrefix(String prefix) {
         Map<String, byte[]> found = new HashMap<>(values);
         found.keySet().removeIf(key -> !key.startsWith(prefix));
@@ -339,6 +346,7 @@ public final class JobTable implements Closeable {
         Hashed hashed = Hashed.of(put);
         database.run("REPLACE INTO site_values VALUES (?, ?, ?)", put.key(), hashed.json, hashed.hash);
         values.put(put.key(), put.value());
+        putAtNanos.put(put.key(), System.nanoTime());
     }
 
     private void age(Command.Age age) throws IOException {

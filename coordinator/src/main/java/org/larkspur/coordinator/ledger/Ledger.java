@@ -123,6 +123,11 @@ public final class Ledger implements Closeable {
         return table().valuesWithPrefix(prefix);
     }
 
+    /** Since this coordinator applied the key's value, or zero if it found that in its database. */
+    public Duration timeSincePut(String key) {
+        return table().timeSincePut(key, System.nanoTime());
+    }
+
     public byte[] read(JobId id, Document document) throws IOException {
         List<JobRow.Place> places = places(id, document);
         return read(

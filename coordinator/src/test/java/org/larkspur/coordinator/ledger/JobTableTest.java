@@ -44,6 +44,15 @@ class JobTableTest {
     }
 
     @Test
+    void aValueAgesFromWhenItWasApplied() throws IOException {
+        apply(new Command.Put("key", new byte[0]));
+        long later = System.nanoTime() + 5_000_000_000L;
+
+        assertThat(table.timeSincePut("key", later).toSeconds()).isGreaterThanOrEqualTo(5);
+        assertThat(table.timeSincePut("another", later)).isZero();
+    }
+
+    @Test
     void theFirstEndIsTheOnlyOne() throws IOException {
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));
