@@ -15,8 +15,6 @@ from urllib.parse import urljoin
 from .api import Api, Outcome
 from .command import larkspur
 
-ANALYSTS = 200
-
 
 @contextmanager
 def running_cluster(folder: Path, data: Path, **options):
@@ -54,7 +52,8 @@ class Cluster:
     def analyst(self, number=1) -> Api:
         """Numbers past the last analyst start again at the first."""
         description = self.description
-        return Api(description["api"], self.trust, description["tokens"][f"analyst-{(number - 1) % ANALYSTS + 1:03d}"])
+        analysts = sum(name.startswith("analyst-") for name in description["tokens"])
+        return Api(description["api"], self.trust, description["tokens"][f"analyst-{(number - 1) % analysts + 1:03d}"])
 
     def run(self, script: str, args: dict, **options) -> Outcome:
         with self.analyst() as api:

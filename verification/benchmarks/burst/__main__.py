@@ -2,20 +2,25 @@
 
 import argparse
 import json
+import os
 import sys
 import tempfile
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
 import numpy as np
 
-from ...harness.cluster import running_cluster
+from ...harness.cluster import Cluster, running_cluster
 from ...harness.data import LoanData
+from ...tests.privacy.approvals import admitting_only, approve_all
 from . import figures
 from .burst import run_burst
 from .jobs import Job, Logistic
+from .lenders import deal_to_lenders, lender_of_rows
 from .mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from .plot import plot_of_waits
 from .pooled import pooled_batch
+from .scripts import submission
 from .tape import TooFewRows, on_tape
 
 GATE_ROWS = 50
@@ -32,6 +37,8 @@ def parse_options() -> argparse.Namespace:
     add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
     add("--iterations", type=int, default=300, help="of each logistic job")
     add("--coordinators", type=int, default=3)
+    add("--lenders", type=int, help="deal the rows evenly to so many; default: 14 uneven ones, and 3 partners")
+    add("--approved", action="store_true", help="approve each job's script first, and let the sites admit no other")
     add("--force", action="append", default=[], metavar="CHOICE=ALTERNATIVE", help="for every job, such as loops=step")
     add("--kill", choices=("largest-lender", "leader"), help="kill this node midway, and start it again")
     add("--timeout", type=float, default=3600, metavar="SECONDS", help="a job that takes longer counts as failed")
@@ -48,6 +55,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("it takes at least 3 jobs and 1 iteration")
     if options.book == "tape" and options.mix == CLEANED:
         parser.error("on the tape every mix fills gaps, so take another mix")
+    if options.lenders is not None and (options.lenders < 1 or options.book == "tape"):
+        parser.error("--lenders takes 1 or more, and the dense book")
     if not all("=" in each for each in options.force):
         parser.error("--force takes a choice and its alternative, such as loops=step")
     options.force = dict(each.split("=", 1) for each in options.force)
@@ -56,11 +65,19 @@ def parse_options() -> argparse.Namespace:
     return options
 
 
-def fewest_rows_at_gate(data: LoanData, jobs: list[Job]) -> int:
+def fewest_rows_at_gate(data: LoanData, jobs: list[Job], lenders: int | None) -> int:
     """A gradient at zero is the same for all who defaulted and for all who did not, so each side counts."""
-    lender, label = data["lender"][:, 0].astype(int) - 1, data["defaults"][:, 0].astype(int)
+    lender, label = lender_of_rows(data, lenders), data["defaults"][:, 0].astype(int)
     cohorts = {job.design.cohort for job in jobs if isinstance(job, Logistic)}
-    return min(np.bincount((2 * lender + label)[cohort.mask(data["loans"])], minlength=28).min() for cohort in cohorts)
+    side, sides = 2 * lender + label, 2 * (lender.max() + 1)
+    return min(np.bincount(side[cohort.mask(data["loans"])], minlength=sides).min() for cohort in cohorts)
+
+
+def admitting_only_these(cluster: Cluster, jobs: list[Job], folder: Path) -> AbstractContextManager:
+    """No logistic fit is approved without --trust-members."""
+    print("approving the scripts ...", flush=True)
+    scripts, cores = list(map(submission, jobs)), len(os.sched_getaffinity(0))
+    return admitting_only(cluster, approve_all(cluster, scripts, folder, "--trust-members", at_once=cores))
 
 
 def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
@@ -75,12 +92,17 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
         except TooFewRows as problem:
             sys.exit(f"larkspur bench: with {options.rows} rows, {problem}")
     jobs = [arrival.job for arrival in arrivals]
-    if options.book == "dense" and fewest_rows_at_gate(data, jobs) < GATE_ROWS:
+    if options.book == "dense" and fewest_rows_at_gate(data, jobs, options.lenders) < GATE_ROWS:
         sys.exit(f"larkspur bench: {options.rows} rows leave some lender under {GATE_ROWS} defaults in a cohort")
     print("running the pooled batch ...", flush=True)
     pooled = pooled_batch(data, jobs, reuse=options.skip_pooled)
     print("starting the cluster ...", flush=True)
-    with running_cluster(options.dir or scratch / "run", data.sites, coordinators=options.coordinators) as cluster:
+    sites = deal_to_lenders(data, options.lenders, scratch / "lenders") if options.lenders else data.sites
+    run = options.dir or scratch / "run"
+    with (
+        running_cluster(run, sites, coordinators=options.coordinators, analysts=len(jobs)) as cluster,
+        admitting_only_these(cluster, jobs, scratch) if options.approved else nullcontext(),
+    ):
         print(f"running {len(jobs)} jobs ...", flush=True)
         burst = run_burst(cluster, arrivals, options.kill, options.timeout, options.force)
         print("auditing the boundary logs ...", flush=True)
@@ -93,6 +115,7 @@ def main() -> int:
         result = benchmark(options, Path(scratch))
     names = ("book", "mix", "rows", "seed", "jobs", "iterations", "coordinators")
     setting = {name: getattr(options, name) for name in names}
+    setting |= {name: value for name in ("lenders", "approved") if (value := getattr(options, name))}
     setting |= options.force
     if options.json:
         options.json.write_text(json.dumps({"setting": setting, **result}, indent=1))

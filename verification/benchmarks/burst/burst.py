@@ -31,6 +31,7 @@ class Burst:
     seconds: float
     usage: Usage
     kill: Kill | None
+    acceptance: float  # the longest that a job waited to be accepted
 
 
 def run_burst(
@@ -41,7 +42,7 @@ def run_burst(
     outcomes, seconds, killed = analysts.run(timeout, kill)
     after = Usage.after(cluster)
     analysts.fetch_outputs(outcomes)
-    return Burst(outcomes, seconds, (after + killed.used if killed else after) - before, killed)
+    return Burst(outcomes, seconds, (after + killed.used if killed else after) - before, killed, analysts.acceptance())
 
 
 class Analysts:
@@ -59,6 +60,9 @@ class Analysts:
             killing = threads.submit(_kill_midway, self._cluster, kill, self._all, clock) if kill else None
             outcomes = [wait.result() for wait in waits]
             return outcomes, clock.now(), killing.result() if killing else None
+
+    def acceptance(self) -> float:
+        return max(analyst.accepted_after for analyst in self._all)
 
     def fetch_outputs(self, outcomes: list[Outcome]) -> None:
         for analyst, outcome in zip(self._all, outcomes):
@@ -90,13 +94,13 @@ class _Analyst:
         self._submission = submission(arrival.job)
         lenders = arrival.job.design.lenders
         self._sites = {"sites": [f"lender-{number:02}" for number in lenders]} if lenders else {}
-        self.job_id, self.finished = None, False
+        self.job_id, self.accepted_after, self.finished = None, math.inf, False
 
     def run(self, clock: _Clock, timeout: float) -> Outcome:
         clock.wait_until(self.arrival.at)
         try:
             reply = self.api.submit(*self._submission, force=self.force, **self._sites)
-            self.job_id = reply.body.get("id")
+            self.job_id, self.accepted_after = reply.body.get("id"), clock.now() - self.arrival.at
             job = self.api.wait(self.job_id, timeout) if reply.status == 202 else {"state": "FAILED", **reply.body}
         finally:
             self.finished = True

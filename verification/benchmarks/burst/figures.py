@@ -57,10 +57,12 @@ def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, violatio
     return {
         "ratio": seen["waits"]["all"]["p99"] / pooled.seconds,
         "jobs_per_hour": sum(outcome.completed for outcome in burst.outcomes) / burst.seconds * 3600,
+        "acceptance": burst.acceptance,
         "pooled": {name: value for name, value in vars(pooled).items() if name != "answers"} | {"valid": pooled.valid},
         "passes_over_largest_lender": burst.usage.passes[LARGEST_LENDER],
         "bytes_read": burst.usage.scanned.total(),
         "cpu_seconds": burst.usage.cpu_by_group(),
+        "leader_cpu_seconds": max(used for node, used in burst.usage.cpu.items() if node.startswith("coordinator")),
         "wan_bytes": {way: burst.usage.wan[way] for way in ("sent", "received")},
         "kill": burst.kill and {"node": burst.kill.node, "at": burst.kill.at, "downtime": burst.kill.downtime},
         "boundary_violations": violations,
@@ -95,11 +97,13 @@ def summary(result: dict) -> list[str]:
     if kill:
         lines.append(f"killed: {kill['node']} at {kill['at']:.1f} s, serving again {kill['downtime']:.1f} s later")
     return lines + [
+        f"every job accepted within: {result['acceptance']:.1f} s",
         f"jobs per hour: {result['jobs_per_hour']:.0f}",
         f"passes over the largest lender: {result['passes_over_largest_lender']:.0f}",
         f"loops that ran ahead: {sum(bool((job['stats'] or {}).get('predicted_iterations')) for job in result['jobs'])}",
         f"bytes read: {result['bytes_read'] / 1e9:.1f} GB",
         "CPU seconds: " + ", ".join(f"{group} {seconds:.0f}" for group, seconds in result["cpu_seconds"].items()),
+        f"the busiest coordinator's CPU: {result['leader_cpu_seconds']:.0f} s",
         "WAN bytes: {:.1f} MB from the sites, {:.1f} MB to them".format(
             *(n / 1e6 for n in result["wan_bytes"].values())
         ),

@@ -10,7 +10,7 @@ from ...harness.command import larkspur
 from .tap import node_folder
 
 
-def approve_all(cluster: Cluster, jobs: list[tuple[str, dict]], folder: Path, *options: str) -> list[Path]:
+def approve_all(cluster: Cluster, jobs: list[tuple[str, dict]], folder: Path, *options: str, at_once=4) -> list[Path]:
     def approve(number):
         script, args = jobs[number]
         source, approval = folder / f"{number}.dml", folder / f"{number}.json"
@@ -19,7 +19,7 @@ def approve_all(cluster: Cluster, jobs: list[tuple[str, dict]], folder: Path, *o
         larkspur("approve", "--dir", cluster.folder, source, *words, "--out", approval, *options)
         return approval
 
-    with ThreadPoolExecutor(4) as owners:
+    with ThreadPoolExecutor(at_once) as owners:
         return list(owners.map(approve, range(len(jobs))))
 
 
