@@ -15,6 +15,8 @@ from urllib.parse import urljoin
 from .api import Api, Outcome
 from .command import larkspur
 
+ANALYSTS = 200
+
 
 @contextmanager
 def running_cluster(folder: Path, data: Path, **options):
