@@ -674,5 +674,18 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1841](1841-how-much-subtraction-gives.md) | How much subtraction gives |
 | [1845](1845-a-second-reading-of-the-service.md) | A second reading of spare copies, suspension and access |
 | [1846](1846-promises-that-changed.md) | Promises that changed |
+| [1850](1850-a-zero-whose-terms-cancelled.md) | A zero whose terms cancelled |
+| [1851](1851-a-loops-result-is-as-wide-as-its-drift.md) | A loop's result is as wide as its drift |
+| [1852](1852-what-a-held-out-loss-is-bounded-against.md) | What a held-out loss is bounded against |
+| [1860](1860-power-loss.md) | Cutting the power under the ledger and the store |
+| [1870](1870-each-job-keeps-its-computed-gram.md) | Each job keeps the X'X of its computed columns |
+| [1871](1871-what-is-left-on-the-tape.md) | What is left on the tape |
+| [1880](1880-bins-with-rows-in-every-part.md) | Bins with rows in every part |
+| [1890](1890-the-burst-beyond-memory.md) | The burst beyond memory |
+| [1891](1891-room-for-consumers-on-many-threads.md) | Room for consumers on many threads |
+| [1900](1900-do-sixteen-workers-scale.md) | Do sixteen workers scale? |
+| [1910](1910-four-faults-of-a-machine.md) | Four faults of a machine |
+| [1911](1911-runs-of-the-promise-checks.md) | Runs of the promise checks |
+| [1912](1912-promises-that-nothing-checked.md) | Promises that nothing checked |
 | [1930](1930-a-database-that-vanishes.md) | A database that vanishes |
 | [1931](1931-flags-that-did-not-help.md) | Flags that did not help, and what the burst still pays |
