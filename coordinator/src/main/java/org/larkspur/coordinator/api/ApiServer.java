@@ -128,6 +128,8 @@ public final class ApiServer implements AutoCloseable {
     private void fail(Exception failure, Context http) {
         if (http.res().isCommitted()) {
             LOG.info("the reply to {} broke off: {}", http.path(), failure.toString());
+            // Clients try again after a lost connection, but not after a reply that ends as if it were whole.
+            Connections.of(http).close();
             return;
         }
         if (failure instanceof IOException) {

@@ -110,6 +110,8 @@ final class JobRoutes {
         double[] cells = jobs.documents().cells(id, output, 0, Math.min(total, CELLS_AT_A_TIME));
         try (JsonGenerator json =
                 ApiJson.MAPPER.createGenerator(http.contentType(ApiJson.TYPE).outputStream())) {
+            // Closing the stream would tell the client that it has all, even after a failure.
+            json.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
             json.writeStartObject();
             json.writeNumberField("rows", output.rows());
             json.writeNumberField("cols", output.cols());

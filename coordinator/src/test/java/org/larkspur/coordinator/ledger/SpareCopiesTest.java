@@ -1,11 +1,15 @@
 package org.larkspur.coordinator.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +73,20 @@ class SpareCopiesTest {
             node.ada().assertDrawn(copied, 1, 10);
             node.ada().assertDrawn(followed, 2, 10);
         }
+    }
+
+    @Test
+    void aDownloadThatFailsHalfWayEndsAsALostConnection() throws IOException {
+        String id = node.ada().complete(1, 5000);
+        for (Path folder : new ResultFiles(ledger.root()).folders()) {
+            Path lastPiece = Collections.min(
+                    LedgerFolder.list(folder, ""),
+                    Comparator.comparingLong(file -> file.toFile().length()));
+            Files.delete(lastPiece);
+        }
+
+        assertThatThrownBy(() -> node.ada().get("/v1/jobs/" + id + "/outputs/drawn"))
+                .isInstanceOf(UncheckedIOException.class);
     }
 
     @Test
