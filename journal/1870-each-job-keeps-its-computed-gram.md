@@ -19,8 +19,18 @@ Only the first and the last were built. The pass that chooses the sample now kee
 |---|---|
 | Products from the attempt's table | A CG on capped or logged columns takes 9 to 20 passes. It has 395 to 3,767 round trips, and each was a pass |
 | `X + gaps * means` is one atom. As two it had a table between them, with which no site could multiply | Those CGs take 7 to 17 passes for 92 to 370 round trips. Such a PCA takes 4 round trips on three lenders, where it took 12 on thirteen |
-| A first sample of 2,560 rows | With 1,024, 80 tables of 118 needed a second pass for a larger one. Three of them read beyond 2,816 rows, outliers included |
+| A first sample of 2,560 rows | With 1,024, 80 tables of 118 needed a second pass for a larger one. Two of them read beyond 2,816 rows, outliers included |
 
 A product reads 820 of the sample's rows on average. Across sites the filled matrix stays two atoms, since each perturbed run would need a masked product of its own.
 
 **A wrong guess.** Centred columns have no zeros, so a few hundred rows seemed enough to clear them. Two tables in three needed over 1,280 at some turn.
+
+**The burst,** with the narrower proof of [1871](1871-what-is-left-on-the-tape.md). Each is one run of those 40 jobs on a machine that other work loaded, so the times are rough.
+
+| | Before, stopped at 300 s | After, stopped at 420 s |
+|---|---|---|
+| CGs completed, of 16 | 0 | 7 by 300 s, and 11 in all |
+| Median PCA and descent | 91 s, 137 s | 32 s, 83 s |
+| Worst error | 4.5e-11 | 3.6e-11 |
+
+It still does not end clean. Five CGs on logarithms were past 1,000 round trips when it was stopped. One descent was stepped for 621 round trips and refused, which accounts for most of the 747 passes.
