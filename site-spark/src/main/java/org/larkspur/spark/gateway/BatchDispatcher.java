@@ -19,6 +19,9 @@ import org.larkspur.protocol.FatalErrors;
  * way. So a batch leaves at once and nearly together, and however long a pass takes, a latecomer waits a small part of it.
  */
 final class BatchDispatcher implements AutoCloseable {
+    /** Of one batch, unless a single consumer takes more. With room for several, the workers scan one while another is added up. */
+    static final long BATCH_BYTES = 8L << 20;
+
     private static final int MOST_WAITING = 1 << 14;
     private static final int MOST_UNDER_WAY = 30;
     private static final double GAP_GROWTH = 1.6;
@@ -116,11 +119,14 @@ final class BatchDispatcher implements AutoCloseable {
     private void sendBatch() {
         List<WaitingConsumer<?>> batch = new ArrayList<>();
         long before = bytesUnderWay;
-        while (!waiting.isEmpty() && batch.size() < mostConsumers && fits(waiting.peek())) {
+        do {
             batch.add(waiting.remove());
             bytesUnderWay += batch.getLast().bytes();
             consumersUnderWay++;
-        }
+        } while (!waiting.isEmpty()
+                && batch.size() < mostConsumers
+                && fits(waiting.peek())
+                && bytesUnderWay - before + waiting.peek().bytes() <= BATCH_BYTES);
         underWay++;
         long bytes = bytesUnderWay - before;
         Thread.ofVirtual().name("batch").start(() -> {

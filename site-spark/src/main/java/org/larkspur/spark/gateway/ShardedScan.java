@@ -83,9 +83,9 @@ public final class ShardedScan implements Scan {
         this.balance = new ShardBalancer(workers.size(), nanos, registrations::keepOnlyIn);
         this.blockServer = new BlockServer(store, registry, registrations);
         for (ServiceLevel level : ServiceLevel.values()) {
-            dispatchers.put(
-                    level,
-                    new BatchDispatcher(MOST_CONSUMERS_IN_BATCH, FIRST_GAP, STACKED_BYTES_PER_SHARD, this::runBatch));
+            // Descents that run ahead are wide, and one whole path fills a batch (journal/1900).
+            long bytes = level == ServiceLevel.WIDE ? BYTES_PER_SHARD : STACKED_BYTES_PER_SHARD;
+            dispatchers.put(level, new BatchDispatcher(MOST_CONSUMERS_IN_BATCH, FIRST_GAP, bytes, this::runBatch));
         }
         this.cluster = cluster.apply(blockServer);
     }

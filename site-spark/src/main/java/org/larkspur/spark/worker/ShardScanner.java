@@ -83,7 +83,7 @@ public final class ShardScanner implements AutoCloseable {
         this.gateway = gateway;
         this.spill = stateDir.resolve("spill");
         this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill, SpillDisk.of(spill, 1), disk);
-        this.scan = new SharedScan(threads, memory);
+        this.scan = SharedScan.withoutPauses(threads, memory, System::nanoTime);
         this.copies = new BlockCache(stateDir.resolve("tables"), gateway, disk);
     }
 

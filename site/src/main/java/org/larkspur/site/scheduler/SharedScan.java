@@ -53,6 +53,7 @@ public final class SharedScan implements Scan {
     private final Deque<ScheduledPass> ended = new ArrayDeque<>();
     private final SharingPolicy<KeptValues> policy;
     private final LongSupplier clock;
+    private final boolean pauses;
     private final ScanMeter meter = new ScanMeter();
     private final DiskWatch disks;
     private final CohortCache cohorts;
@@ -68,6 +69,19 @@ public final class SharedScan implements Scan {
 
     /** @param clock in nanoseconds, by which the threads' time is shared */
     SharedScan(int threadCount, RowMemory memory, LongSupplier clock) {
+        this(threadCount, memory, clock, true);
+    }
+
+    /**
+     * For a site's worker, which must not wait for the jobs that are away: they may be queued in the gateway, behind the very
+     * passes that it would hold back.
+     */
+    public static SharedScan withoutPauses(int threadCount, RowMemory memory, LongSupplier clock) {
+        return new SharedScan(threadCount, memory, clock, false);
+    }
+
+    private SharedScan(int threadCount, RowMemory memory, LongSupplier clock, boolean pauses) {
+        this.pauses = pauses;
         this.clock = clock;
         policy = new SharingPolicy<>(clock, KeptValues::closed);
         admission = new ScanAdmission(memory.work());
@@ -214,7 +228,7 @@ public final class SharedScan implements Scan {
                 long pause = Long.MAX_VALUE;
                 Map<Lane, CircularScan> ready = new LinkedHashMap<>();
                 for (CircularScan circularScan : circularScans) {
-                    long pauseLeft = policy.pause(circularScan.lane(), thread);
+                    long pauseLeft = pauses ? policy.pause(circularScan.lane(), thread) : 0;
                     if (pauseLeft > 0) {
                         pause = Math.min(pause, pauseLeft);
                     } else if (circularScan.hasFreeSlots()) {

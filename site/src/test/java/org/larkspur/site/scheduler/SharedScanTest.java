@@ -294,6 +294,26 @@ class SharedScanTest {
     }
 
     @Test
+    void aScanWithoutPausesDoesNotWaitForAJobThatIsAway() {
+        // Time passes only while rows are scanned, so a pause would never end.
+        AtomicLong clock = new AtomicLong();
+        scan.close();
+        scan = SharedScan.withoutPauses(1, memory, clock::get);
+        for (long cost : List.of(200_000L, 50_000L)) {
+            Counter consumer = new Counter() {
+                @Override
+                void before(Tile tile) {
+                    clock.addAndGet(1000);
+                }
+            };
+            consumer.flops = cost;
+
+            assertThat(submit(consumer)).succeedsWithin(Duration.ofSeconds(25));
+            assertThat(consumer.counts()).containsOnly(1);
+        }
+    }
+
+    @Test
     void aBulkyConsumerGetsFewAccumulatorsAndAnOversizedOneNone() {
         scan.close();
         scan = new SharedScan(8, memory);
