@@ -11,7 +11,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.Publication.Part;
 
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
-record Snapshots(StoreSettings settings, TableDirectory directory) {
+record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer restorer) {
     private static final int MOST_BEGINNINGS = 64;
 
     /** For the publication that is to follow the current one of these versions, if they have any. */
@@ -21,7 +21,12 @@ record Snapshots(StoreSettings settings, TableDirectory directory) {
         for (Part part : publication.parts()) {
             SegmentedTable segments = directory.table(part.table());
             MappedTable table = new MappedTable(
-                    settings.site(), part.dataset(), segments, part.currencies(), beginningsOf(part, versions));
+                    settings.site(),
+                    part.dataset(),
+                    segments,
+                    part.currencies(),
+                    beginningsOf(part, versions),
+                    restorer.rememberedSizes(part.dataset()));
             tables.put(part.dataset(), table);
             if (!segments.hasDuplicateKey()) {
                 keyHashes.put(segments.keys(), new KeyHashes(table, settings.siteSecret()));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Publication.Part;
@@ -94,6 +95,15 @@ final class TableRestorer {
     /** From whichever disk has it. */
     Optional<SegmentList> listOf(TableId table) {
         return directory.listOf(table).or(() -> archive.listOf(table));
+    }
+
+    /** How many rows the dataset had in each of the versions that rule 7 remembers. */
+    Set<Long> rememberedSizes(DatasetName dataset) throws IOException {
+        return archive.history().stream()
+                .filter(part -> part.dataset().equals(dataset))
+                .flatMap(part -> listOf(part.table()).stream())
+                .map(SegmentList::rows)
+                .collect(Collectors.toSet());
     }
 
     /**
