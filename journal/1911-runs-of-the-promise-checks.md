@@ -27,6 +27,7 @@ These are [the new scenarios](1910-four-faults-of-a-machine.md), at size `small`
 | `clocks-in-an-outage`, cold | 1 | 297 | 210 | 3.1e-11 | **failed** `fails-by-130-s` for 111 jobs: a bug of the engine |
 | `vanished-logs` | 1 | 346 | 244 | 3.1e-11 | passed |
 | `vanished-logs-alone`, cold | 1 | 191 | 174 | 1.1e-10 | passed |
+| `clocks-in-an-outage`, cold, engine mended | 1 | 331 | 220 | 6.5e-11 | passed; 137 jobs failed between 125.3 and 125.9 s |
 
 **The site that stopped is not explained.** Two seconds after the leader was killed, `lender-09` closed all its attempts at once and ended without an error. Its shutdown hook does that on SIGTERM. The kernel
 had killed nothing for memory, and the saboteur never sends that signal. Other work shared the machine, whose process ids wrapped about once a minute, so a signal meant for an earlier owner of the id is likely, but not shown.
