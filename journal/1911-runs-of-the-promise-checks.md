@@ -1,6 +1,6 @@
 # Runs of the promise checks
 
-Every run is here, failed ones too. Each had three or four cores of a machine whose load was 40 to 145. The engine was `8fce6086` for the rows marked *, and otherwise `488dee3e`.
+Every run is here, failed ones too. Each had three or four cores of a machine whose load was 40 to 150. The engine was `8fce6086` for the rows marked *, and otherwise `488dee3e` or soon after.
 
 ## The independent check
 
@@ -11,6 +11,7 @@ It ran unchanged, with the defaults of [1670](1670-the-promises-with-a-new-ledge
 | `sites` * | 84001 | 246 | 11 | 179 | 2.8e-11 | no violation |
 | `flap` | 84002 | 487 | 2 | 317 | 2.9e-11 | no violation |
 | `quorum` | 84003 | 308 | 2 | 203 | 4.5e-11 | no violation |
+| `crowd` | 84004 | 282 | 0 | 197 | 3.8e-11 | no violation |
 
 ## The project's checker
 
@@ -28,7 +29,13 @@ These are [the new scenarios](1910-four-faults-of-a-machine.md), at size `small`
 | `vanished-logs` | 1 | 346 | 244 | 3.1e-11 | passed |
 | `vanished-logs-alone`, cold | 1 | 191 | 174 | 1.1e-10 | passed |
 | `clocks-in-an-outage`, cold, engine mended | 1 | 331 | 220 | 6.5e-11 | passed; 137 jobs failed between 125.3 and 125.9 s |
+| `vanished-logs`, cold | 2 | 561 | 434 | 4.2e-11 | passed |
+| `site-rot`, an older scenario | 1 | 171 | 116 | 3.1e-11 | passed |
 
 **The site that stopped is not explained.** Two seconds after the leader was killed, `lender-09` closed all its attempts at once and ended without an error. Its shutdown hook does that on SIGTERM. The kernel
 had killed nothing for memory, and the saboteur never sends that signal. Other work shared the machine, whose process ids wrapped about once a minute, so a signal meant for an earlier owner of the id is likely, but not shown.
 The 1,681 MiB that the checker charged to that site were probably a later owner's. Nothing was changed for the second run, so its pass does not settle this.
+
+## The checker can still fail
+
+Two of the 15 patches were tried, cold, and both were caught: `rot` by 7 wrong answers, and `durability` by 26 violations of `durable`.
