@@ -5,7 +5,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ...harness.api import Api
 from ...harness.cluster import Cluster
 
 _COUNTERS = {
@@ -29,10 +28,6 @@ class Deployment(Cluster):
     @property
     def sites(self) -> list[str]:
         return [name for name in self.nodes if not name.startswith("coordinator")]
-
-    def analyst(self, number=1) -> Api:
-        tokens = self._description["tokens"]
-        return Api(self._description["api"], self.trust, tokens[f"analyst-{(number - 1) % len(tokens) + 1:03d}"])
 
     def counters(self) -> dict[str, Counter]:
         """By site."""

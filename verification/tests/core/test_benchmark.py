@@ -16,6 +16,7 @@ from ...benchmarks.burst import figures
 from ...benchmarks.burst.burst import run_burst
 from ...benchmarks.burst.cohorts import Cohort, shared_cohorts
 from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
+from ...benchmarks.burst.lenders import DATASETS, deal_to_lenders
 from ...benchmarks.burst.mixes import CLEANED, MISSING_SHARE, MIXES, mix
 from ...benchmarks.burst.pooled import pooled_batch
 from ...benchmarks.burst.scripts import submission
@@ -110,6 +111,15 @@ def test_the_scripts_for_the_tape_and_their_pooled_batch_agree_with_one_job_at_a
     with running_cluster(tmp_path / "run", book.sites) as cluster:
         seen = figures.of_jobs(arrivals, run_burst(cluster, arrivals, kill=None, timeout=600).outcomes, answers)
     assert not figures.troubled_jobs(seen)
+
+
+def test_dealing_the_book_to_other_lenders_keeps_every_cell(tmp_path):
+    book = LoanData.generate(tmp_path / "book", 3000, 1)
+    lenders = sorted(deal_to_lenders(book, 7, tmp_path / "dealt").iterdir())
+    for dataset in DATASETS:
+        shares = [np.loadtxt(lender / f"{dataset}.csv", delimiter=",", skiprows=1)[:, 1:] for lender in lenders]
+        assert {len(share) for share in shares} == {428, 429}
+        np.testing.assert_array_equal(np.vstack(shares), book[dataset])
 
 
 def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_one(consortium, book, seed):
