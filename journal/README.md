@@ -678,6 +678,7 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1851](1851-a-loops-result-is-as-wide-as-its-drift.md) | A loop's result is as wide as its drift |
 | [1852](1852-what-a-held-out-loss-is-bounded-against.md) | What a held-out loss is bounded against |
 | [1860](1860-power-loss.md) | Cutting the power under the ledger and the store |
+| [1861](1861-what-cannot-be-told-apart.md) | Four cases that look like honest ones |
 | [1870](1870-each-job-keeps-its-computed-gram.md) | Each job keeps the X'X of its computed columns |
 | [1871](1871-what-is-left-on-the-tape.md) | What is left on the tape |
 | [1880](1880-bins-with-rows-in-every-part.md) | Bins with rows in every part |
