@@ -688,5 +688,6 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1910](1910-four-faults-of-a-machine.md) | Four faults of a machine |
 | [1911](1911-runs-of-the-promise-checks.md) | Runs of the promise checks |
 | [1912](1912-promises-that-nothing-checked.md) | Promises that nothing checked |
+| [1920](1920-other-loads-on-one-machine.md) | Other loads on one machine |
 | [1930](1930-a-database-that-vanishes.md) | A database that vanishes |
 | [1931](1931-flags-that-did-not-help.md) | Flags that did not help, and what the burst still pays |
