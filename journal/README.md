@@ -691,4 +691,5 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1920](1920-other-loads-on-one-machine.md) | Other loads on one machine |
 | [1930](1930-a-database-that-vanishes.md) | A database that vanishes |
 | [1931](1931-flags-that-did-not-help.md) | Flags that did not help, and what the burst still pays |
+| [1932](1932-the-last-burst-and-promise-check.md) | The burst and the promises, with the last fixes |
 | [1945](1945-an-approval-misses-a-weighted-loss.md) | An approval misses the path of a weighted loss |

@@ -17,10 +17,9 @@ public final class SiteCommand extends Subcommand {
     @Parameters(paramLabel = "CONFIG", description = "A JSON file: see docs/operations.md.")
     private Path config;
 
-    // Gains a scan on several machines: eight workers took 49 s over a burst that one took 162 to 274 s for, which is
-    // about 60% efficient. Off because it needs a Spark cluster, one worker is no faster than none, and a lone job
-    // pays about 20 ms a round trip. Turn it on when one machine's cores cannot keep up with the site's table. See
-    // journal/0115 and journal/0171.
+    // Gains a scan on several machines: sixteen workers ran a burst 8.2 times as fast as one machine. Off because it
+    // needs a Spark cluster, one worker is no faster than none, and a lone job pays about 20 ms a round trip. Turn it
+    // on when one machine's cores cannot keep up with the site's table. See journal/0115 and journal/1900.
     @Option(
             names = "--workers",
             paramLabel = "CONFIG",
