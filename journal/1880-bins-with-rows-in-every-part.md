@@ -39,3 +39,5 @@ That is also the price: after that append, `means` has four bins in place of 40.
 **Not closed.** Requiring both classes in each part of each bin would stop "nobody here has defaulted". But a small lender's month has a handful of defaults, so it would end every scorecard.
 Rows that are changed, or added among the old keys, could be found from rule 7's fingerprints. That was not built. Sixty rows among the old keys happened to give nothing, since the last 60 widened the bins all the same.
 A bin without a default and a drop of 60 rows are kept as failing tests, and [the manual](../docs/security.md#what-lawful-answers-still-tell) lists the rest.
+
+**A cost that showed later.** A month of 300 rows had one borrower on a boat. The level's 434 rows, with twice the rate of default, then joined the reference level of a one-hot logit, and nothing in the fit's output said so.

@@ -23,3 +23,13 @@ The independent checker ran each plan once, and **none violated a promise.** The
 | `chaos`, with 14 lenders, 3 partners and 200 analysts | 84108 | 505 | 17 | 396 | 2.7e-11 |
 
 [1911](1911-runs-of-the-promise-checks.md) has the earlier runs, with those that failed.
+
+## In turn with earlier builds
+
+`bench --rows 420000 --seed 9811 --jobs 40` on a quiet machine with 32 hyperthreads, each build with its own benchmark. Of 40 jobs, the p99 is the longest wait. No job failed, and no answer was wrong.
+
+| Earlier build | Its p99, s | `7915a827` beside it | Over the pooled batch, by the medians |
+|---|---|---|---|
+| `46d2fcaa` | 138.9 (contended), 128.8, 120.6 | 12.9, 11.1, 11.1 | 3.5 against 0.33 |
+
+The descents set that. CG takes half as long as in `46d2fcaa`, and PCA no less.
