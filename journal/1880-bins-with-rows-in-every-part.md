@@ -41,3 +41,4 @@ Rows that are changed, or added among the old keys, could be found from rule 7's
 A bin without a default and a drop of 60 rows are kept as failing tests, and [the manual](../docs/security.md#what-lawful-answers-still-tell) lists the rest.
 
 **A cost that showed later.** A month of 300 rows had one borrower on a boat. The level's 434 rows, with twice the rate of default, then joined the reference level of a one-hot logit, and nothing in the fit's output said so.
+The client now warns of a merged reference. The merge itself stays.

@@ -130,6 +130,11 @@ class Estimator(Preparation):
         encoders = encoders_in(result, variables)
         for encoder in (encoder for own in encoders for encoder in own if isinstance(encoder, Binned)):
             warn_if_moved(self._bins(encoder.variable), encoder.bins)
+            if encoder.variable.levels and encoder.features and not encoder.woe and " | " in encoder.labels[0]:
+                _arguments.warn(
+                    f"the reference of '{encoder.variable.name}' is '{encoder.labels[0]}', since a level has too few "
+                    "rows at some lender, or in some segment, fold or append. Leave that lender out to keep them apart."
+                )
         handed = {"columns": call.columns(variables), "model": f"job:{result.job_id}"}
         return Prepared(handed, encoders, list(map(round, result["rows"].flat)), bool(result["model_pairs"].all()))
 
