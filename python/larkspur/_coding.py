@@ -2,24 +2,21 @@
 
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from typing import Any
 
 import numpy as np
 
 from ._labels import Matrix
+from ._spelling import MISSING_CELLS, MISSING_UNLESS_TEXT, NO, YES, levels_by_text, spelling, stripped
 from .catalog import Column
 
 OTHER = "(other)"
+MISSING = "(missing)"
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 FIRST_DAY, LAST_DAY = ((day - EPOCH.date()).days for day in (date.min, date.max))
-# How the sites read a missing cell: the first in any case, and the second only where no level could be meant.
-MISSING_CELLS = {"", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null"}
-MISSING_NUMBERS = {"?", ".", "\\N", "None"}
-# What the sites strip from a cell. Python's own list also has the no-break spaces, which tell levels apart there.
-BLANKS = "".join(blank for blank in map(chr, range(0x3001)) if blank.isspace() and blank not in "\x85\xa0\u2007\u202f")
 ENDLESS = re.compile("[+-]?inf(inity)?", re.IGNORECASE)
-TRUTH = dict.fromkeys(["true", "t", "yes", "y", "1"], 1.0) | dict.fromkeys(["false", "f", "no", "n", "0"], 0.0)
 
 
 def days(value: Any) -> float:
@@ -34,6 +31,11 @@ def days(value: Any) -> float:
 
 def date_text(value: float) -> str:
     return f"{EPOCH + timedelta(days=value):%Y-%m-%d %H:%M:%S}".removesuffix(" 00:00:00")
+
+
+def edge_text(value: float, kind: str) -> str:
+    """Beside an endless date, an edge may lie beyond the calendar."""
+    return date_text(value) if kind == "date" and FIRST_DAY <= value <= LAST_DAY else f"{value:.15g}"
 
 
 def coded_columns(rows: Any, columns: Sequence[Column], short_names: Mapping[str, str] | None) -> dict[str, Matrix]:
@@ -65,28 +67,36 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
             cells = rows[candidate]
             if hasattr(getattr(cells, "type", None), "index_type"):
                 cells = cells.to_pylist()  # NumPy would put a level in each gap of Arrow's dictionaries
+            if getattr(getattr(cells, "dtype", None), "numpy_dtype", None) == np.float32:
+                cells = cells.to_numpy(np.float32, na_value=np.nan)  # pandas would widen its own Float32
             if np.ma.isMaskedArray(cells):
-                return np.atleast_1d(np.array(cells.tolist(), dtype=object))
-            # NumPy would turn a list of text and NaN into text alone.
-            has_text = isinstance(cells, list | tuple) and any(isinstance(cell, str | bytes) for cell in cells)
-            return np.atleast_1d(np.asarray(cells, dtype=object if has_text else None))
+                cells = cells.filled(np.nan) if cells.dtype.kind == "f" else np.array(cells.tolist(), dtype=object)
+            # NumPy would turn a list of text and NaN into text alone, and widen a 32-bit number beside a NaN.
+            is_mixed = isinstance(cells, list | tuple) and any(isinstance(one, str | bytes | np.float32) for one in cells)
+            return np.atleast_1d(np.asarray(cells, dtype=object if is_mixed else None))
     raise ValueError(f"the rows lack the column '{name}', which the model needs")
 
 
 def _coded(column: Column, cells: Any) -> Matrix:
-    if column.kind in ("number", "boolean") and cells.dtype.kind in "fiub":
+    if cells.dtype.kind == "f" and cells.dtype.itemsize < 8:
+        cells = _as_written(cells)
+    if column.kind == "number" and cells.dtype.kind in "fiub":
         return np.asarray(cells, dtype=np.float64)
     if cells.dtype.kind == "M":
         cells = cells.astype("datetime64[us]")
         if column.kind != "text":
             return np.asarray((cells - np.datetime64("1970-01-01")) / np.timedelta64(1, "D"))
     cells = cells.tolist()
-    codes = {cell: _code(column, cell) for cell in set(cells)}
+    positions = {stripped(level): code + 1.0 for code, level in enumerate(column.levels)}
+    known = {text: positions[level] for text, level in levels_by_text(column).items()}
+    codes = {cell: _code(column, known, cell) for cell in set(cells)}
     return np.array([codes[cell] for cell in cells], dtype=np.float64)
 
 
-def _stripped(text: str) -> str:
-    return text.strip(BLANKS)
+def _as_written(cells: Any) -> Matrix:
+    """A 32-bit 0.8 is 0.800000012 when it is widened. The sites take the shortest decimal that gives it."""
+    values, positions = np.unique(cells.astype(np.float32), return_inverse=True)
+    return np.array([float(str(value)) for value in values], dtype=np.float64)[positions]
 
 
 def _decoded(cell: bytes, column: Column) -> str:
@@ -96,33 +106,34 @@ def _decoded(cell: bytes, column: Column) -> str:
         text = cell.decode()
     except UnicodeDecodeError:
         return escaped
-    levels = set(map(_stripped, column.levels))
-    return escaped if _stripped(escaped) in levels and _stripped(text) not in levels else text
+    levels = set(map(stripped, column.levels))
+    return escaped if stripped(escaped) in levels and stripped(text) not in levels else text
 
 
-def _code(column: Column, cell: Any) -> float:
+def _code(column: Column, codes: Mapping[str, float], cell: Any) -> float:
+    """`codes` has a level's code for each of `levels_by_text`."""
     if isinstance(cell, bytes):
         cell = _decoded(cell, column)
-    text = _stripped(str(cell))
+    elif isinstance(cell, np.float32):
+        cell = float(str(cell))
+    text = stripped(str(cell))
     if not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>"):
         return np.nan
-    # Even a level with the cell's own text is in doubt if another, such as 1.10 beside 1.1, gives the same cell.
-    read_as = _levels_read_as(cell, column)
-    if text in (levels := list(map(_stripped, column.levels))):
-        return levels.index(text) + 1.0
-    if text.lower() in MISSING_CELLS or (column.kind != "text" and text in MISSING_NUMBERS):
-        return np.nan
     if column.kind == "text":
-        # pandas writes whole numbers as 1.0 where some are missing. 0 is no level's code.
-        known = [level for level in levels if level == text.removesuffix(".0")] or read_as
-        known += [OTHER] * (OTHER in levels)
-        return levels.index(known[0]) + 1.0 if known else 0.0
-    try:
-        if column.kind == "boolean":
-            return TRUTH[text.lower().removesuffix(".0")]
-        return days(cell) if column.kind == "date" else float(cell)
-    except (KeyError, TypeError, ValueError):
-        raise ValueError(f"the column '{column.name}' holds {cell!r}, which is not a {column.kind}") from None
+        # Even a level with the cell's own text is in doubt if another, such as 1.10 beside 1.1, gives the same cell.
+        for known in (text, spelling(text), *_levels_read_as(cell, column)):
+            if known in codes:
+                return codes[known]
+        # 0 is no level's code.
+        return np.nan if spelling(text).lower() in MISSING_CELLS else codes.get(OTHER, 0.0)
+    if text.lower() in MISSING_CELLS or text in MISSING_UNLESS_TEXT:
+        return np.nan
+    if column.kind != "boolean":
+        with suppress(TypeError, ValueError):
+            return days(cell) if column.kind == "date" else float(cell)
+    elif text.lower() in YES | NO:
+        return float(text.lower() in YES)
+    raise ValueError(f"the column '{column.name}' holds {cell!r}, which is not a {column.kind}")
 
 
 def _levels_read_as(cell: Any, column: Column) -> list[str]:
@@ -136,7 +147,7 @@ def _levels_read_as(cell: Any, column: Column) -> list[str]:
         except (TypeError, ValueError):
             return False
 
-    found = [] if isinstance(cell, str) else [level for level in map(_stripped, column.levels) if gives_cell(level)]
+    found = [] if isinstance(cell, str) else [level for level in map(stripped, column.levels) if gives_cell(level)]
     if len(found) > 1:
         raise ValueError(f"{cell!r} in the column '{column.name}' could be {' or '.join(found)}: give it as text")
     return found

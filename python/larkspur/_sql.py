@@ -9,23 +9,16 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from . import _arguments
-from ._coding import BLANKS, MISSING_CELLS, MISSING_NUMBERS, OTHER, TRUTH
 from ._encoders import Binned, Encoder, Numeric, contribution
 from ._expressions import Term
 from ._labels import Matrix
 from ._links import NORMAL_NODES
+from ._spelling import stripped
+from ._sql_cells import DIALECTS, INF, CellReader, Reading, case, string
 from .catalog import Column
 
 if TYPE_CHECKING:
     from ._linear_model import LinearModel
-
-INF = "9e999"
-
-# Days since 1970, of a date or its text.
-DAYS = {
-    "duckdb": "epoch_us(CAST({} AS TIMESTAMP)) / 864e8",
-    "sqlite": "round((julianday({}) - 2440587.5) * 864e5) / 864e5",
-}
 
 # DuckDB raises an error outside a function's domain, and SQLite gives NULL for a division by zero.
 QUOTIENT = f"CASE WHEN {{1}} = 0 THEN nullif({{0}}, 0) * {INF} ELSE {{0}} / {{1}} END"
@@ -83,7 +76,7 @@ class Query:
     """Collects named values. Each is computed once, in the first stage after those that it uses."""
 
     def __init__(self, model: "LinearModel", table: str | Sequence[str], dialect: str, names: Mapping[str, str]) -> None:
-        _arguments.one_of("dialect", dialect, DAYS)
+        _arguments.one_of("dialect", dialect, DIALECTS)
         inputs = [column.name for column in model._inputs()]
         for name in names:
             _arguments.one_of("a column in names", name, inputs)
@@ -107,8 +100,10 @@ class Query:
         x = self._value(encoder.variable.term)
         missing = math.nan if self._model._needs_every_cell(encoder) else contribution(encoder, slopes, math.nan)
         cases, otherwise = _of_bins(encoder, slopes, x) if isinstance(encoder, Binned) else _of_number(encoder, slopes, x)
-        lines = [f"WHEN {test} THEN {number(value)}" for test, value in [(f"{x} IS NULL", missing), *cases]]
-        return self.arithmetic("\n      ".join(["CASE", *lines, f"ELSE {otherwise} END"]), [x])
+        checks = [check for column in encoder.variable.term.columns() for check in self._column(column).checks]
+        cases = [*((f"NOT {check}", math.nan) for check in dict.fromkeys(checks)), (f"{x} IS NULL", missing), *cases]
+        lines = [f"WHEN {test} THEN {number(value)}" for test, value in cases]
+        return self.arithmetic(case([*lines, f"ELSE {otherwise}"]), [x, *checks])
 
     def total(self, base: float, parts: Sequence[str]) -> str:
         return self.arithmetic(_sum([number(base), *parts]), parts)
@@ -139,7 +134,7 @@ class Query:
     def _value(self, term: Term) -> str:
         match term.operator, term.operands:
             case "column", (column,):
-                return self._column(column)
+                return self._column(column).value
             case "constant", (value,):
                 return number(value)
             case "fold", _:
@@ -149,37 +144,9 @@ class Query:
             return self.define(f"CASE WHEN {TESTS[term.operator].format(*operands)} THEN 1e0 ELSE 0e0 END", operands)
         return self.arithmetic(ARITHMETIC[term.operator].format(*operands), operands)
 
-    def _column(self, column: Column) -> str:
-        """Reads a cell as `_coding` does. A name that is not qualified and is no column would be text to SQLite."""
-        raw = f"raw.{_quoted(self._names[column.name])}"
-        text = self.define(f"trim(CAST({raw} AS TEXT), {self._blanks()})")
-        gap = _among(f"lower({text})", MISSING_CELLS)
-        if column.kind == "text":
-            typed = self.define(f"typeof({raw}) NOT IN ('text', 'VARCHAR')")
-            return self.define(_known_level(column, text, gap, typed), [text])
-        gap += f" OR {_among(text, MISSING_NUMBERS)}"
-        if column.kind == "boolean":
-            words = {value: [word for word in TRUTH if TRUTH[word] == value] + [str(value)] for value in (0.0, 1.0)}
-            cases = " ".join(f"WHEN {_among(f'lower({text})', words[value])} THEN {number(value)}" for value in words)
-            return self.define(f"CASE {cases} END", [text])
-        if column.kind == "date":
-            value = DAYS[self._dialect].format(f"replace({text}, '/', '-')")
-        else:
-            cell = self.define(raw)
-            value = f"CAST({cell} AS DOUBLE)"
-            if self._dialect == "sqlite":
-                # Its cast takes any text for a number, such as 1,200 for 1. The comparison holds only for a true one.
-                value = f"CASE WHEN {value} = {cell} OR CAST({text} AS DOUBLE) = {text} THEN {value} END"
-        endless = " ".join(
-            f"WHEN {_among(f'lower({text})', [sign + word for sign in signs for word in ('inf', 'infinity')])} THEN {end}"
-            for signs, end in ((["", "+"], INF), (["-"], f"-{INF}"))
-        )
-        return self.arithmetic(f"CASE WHEN {gap} THEN NULL\n      {endless}\n      ELSE {value} END", [text])
-
-    def _blanks(self) -> str:
-        if self._dialect == "sqlite":
-            return f"char({', '.join(str(ord(blank)) for blank in BLANKS)})"
-        return f"decode(unhex('{BLANKS.encode().hex()}'))"
+    def _column(self, column: Column) -> Reading:
+        """A name that is not qualified and is no column would be text to SQLite."""
+        return CellReader(self._dialect, self.define).read(column, f"raw.{_quoted(self._names[column.name])}")
 
 
 def number(value: float) -> str:
@@ -189,32 +156,6 @@ def number(value: float) -> str:
     digits = INF if math.isinf(value) else repr(abs(float(value)))
     digits += "e0" * ("e" not in digits)
     return f"(-{digits})" if value < 0 else digits
-
-
-def _known_level(column: Column, text: str, gap: str, typed: str) -> str:
-    """The empty text stands for a level that the model never saw.
-
-    A cell that is `typed`, and so no text, may be the number 501 for the level 00501, or a flag for the level True.
-    """
-    levels = [level.strip(BLANKS) for level in column.levels]
-    lines = [f"WHEN {_among(text, levels)} THEN {text}", f"WHEN {text} IS NULL OR {gap} THEN NULL"]
-    read_as: dict[tuple[str, ...], list[str]] = {}
-    for level in filter(_spellings, levels):
-        read_as.setdefault(_spellings(level), []).append(level)
-        lines.append(f"WHEN {text} = {_string(level + '.0')} THEN {_string(level)}")
-    for spellings, (level, *others) in read_as.items():
-        lines.insert(0, f"WHEN {typed} AND {_among(text, spellings)} THEN {'NULL' if others else _string(level)}")
-    return "\n      ".join(["CASE", *lines, f"ELSE {_string(OTHER if OTHER in levels else '')} END"])
-
-
-def _spellings(level: str) -> tuple[str, ...]:
-    """The texts of the flag or the number for which a level may have been taken."""
-    if level.lower() in ("false", "true"):
-        return level.lower(), f"{TRUTH[level.lower()]:.0f}"
-    try:
-        return repr(float(level)), repr(float(level)).removesuffix(".0")
-    except ValueError:
-        return ()
 
 
 def _of_bins(encoder: Binned, slopes: Matrix, x: str) -> tuple[list[tuple[str, float]], str]:
@@ -241,16 +182,8 @@ def _sum(terms: Sequence[str]) -> str:
     return groups[0] if len(groups) == 1 else _sum([f"({group})" for group in groups])
 
 
-def _among(sql: str, texts: Iterable[str]) -> str:
-    return f"{sql} IN ({', '.join(map(_string, sorted(texts)))})"
-
-
 def _level(level: str) -> str:
-    return _string(level.strip(BLANKS))
-
-
-def _string(text: str) -> str:
-    return "'" + text.replace("'", "''") + "'"
+    return string(stripped(level))
 
 
 def _quoted(name: str) -> str:

@@ -14,22 +14,9 @@ import org.larkspur.algebra.catalog.Dates;
 
 /** From the text of a cell to the number that a script sees. */
 final class Decoders {
-    /** The ways in which spreadsheets, databases, R and pandas write a missing cell, in lower case. */
-    private static final Set<String> MISSING = Set.of(
-            "", "na", "n/a", "#n/a", "<na>", "nan", "-nan", "nat", "null", "\\n", "(null)", "[null]", "<null>",
-            "#null!");
-
-    private static final int LONGEST_MISSING = 6;
+    private static final int LONGEST_MISSING =
+            CellWords.MISSING.stream().mapToInt(String::length).max().orElseThrow();
     private static final int DAYS_REMEMBERED = 4096;
-
-    /** These may be levels, but among numbers and dates they too are missing cells. */
-    private static final Set<String> MISSING_NUMBER = Set.of("?", ".", "None");
-
-    /** As databases, forms and spreadsheets in other languages write a flag, in lower case. */
-    private static final Set<String> YES =
-            Set.of("t", "y", "yes", "wahr", "vrai", "vero", "verdadero", "verdadeiro", "waar");
-
-    private static final Set<String> NO = Set.of("f", "n", "no", "falsch", "faux", "falso", "onwaar");
 
     private static final String IF_TEXT = "If the column is text, give it that kind and its levels in the schema";
 
@@ -104,7 +91,10 @@ final class Decoders {
             return value;
         }
         String word = text.toLowerCase(Locale.ROOT);
-        return required(YES.contains(word) ? 1 : NO.contains(word) ? 0 : Double.NaN, "true or false", IF_TEXT);
+        return required(
+                CellWords.YES.contains(word) ? 1 : CellWords.NO.contains(word) ? 0 : Double.NaN,
+                "true or false",
+                IF_TEXT);
     }
 
     /** Databases write an open end as a date of infinity. */
@@ -191,8 +181,8 @@ final class Decoders {
     static boolean isMissing(String text, Column.Kind kind) {
         return text.length() <= LONGEST_MISSING
                 && (text.isEmpty() || !Character.isDigit(text.charAt(0)))
-                && (MISSING.contains(text.toLowerCase(Locale.ROOT))
-                        || (kind != Column.Kind.TEXT && MISSING_NUMBER.contains(text)));
+                && (CellWords.MISSING.contains(text.toLowerCase(Locale.ROOT))
+                        || (kind != Column.Kind.TEXT && CellWords.MISSING_UNLESS_TEXT.contains(text)));
     }
 
     private static double required(double value, String expected, String advice) throws BadCell {

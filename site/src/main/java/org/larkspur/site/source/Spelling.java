@@ -5,11 +5,8 @@ import java.util.regex.Pattern;
 
 /** One spelling for texts that look the same: an accent is joined to its letter, and any run of spaces is one space. */
 final class Spelling {
-    /** Padding, soft hyphens, zero-width spaces, marks of direction and byte-order marks. */
-    private static final Pattern INVISIBLE =
-            Pattern.compile("[\\x00\\xAD\\x{200B}\\x{200E}\\x{200F}\\x{2060}\\x{FEFF}]");
-
-    private static final Pattern SPACES = Pattern.compile("[\\h\\v]+");
+    private static final Pattern INVISIBLE = Pattern.compile("[" + CellWords.INVISIBLE + "]");
+    private static final Pattern SPACES = Pattern.compile("[" + CellWords.SPACES + "]+");
 
     private Spelling() {}
 

@@ -1,0 +1,156 @@
+"""Reads a raw column in SQL as `_coding` reads it in Python: as a number, or as a level's name. NULL is a missing cell."""
+
+import math
+from collections.abc import Callable, Iterable
+from itertools import permutations, product
+from typing import NamedTuple
+from unicodedata import normalize
+
+from ._coding import OTHER
+from ._spelling import BLANKS, INVISIBLE, MISSING_CELLS, MISSING_UNLESS_TEXT, NO, SPACES, YES, levels_by_text, stripped
+from .catalog import Column
+
+DIALECTS = ("duckdb", "sqlite")
+INF = "9e999"
+MOST_FORMS = 64
+"""Of one level's accents. Beyond this, SQLite knows it only with all of them joined to their letters, or none."""
+MOST_NESTED = 12
+"""SQLite's parser has a short stack."""
+
+
+class Reading(NamedTuple):
+    """The names of a cell's value, and of the tests that hold if it has one or is missing."""
+
+    value: str
+    checks: list[str]
+
+
+class CellReader:
+    """`define` gives a name to some SQL, which uses the names that are listed."""
+
+    def __init__(self, dialect: str, define: Callable[[str, Iterable[str]], str]) -> None:
+        self._is_sqlite = dialect == "sqlite"
+        self._define = define
+
+    def read(self, column: Column, raw: str) -> Reading:
+        text = self._define(f"trim(CAST({raw} AS TEXT), {self._characters(BLANKS)})", [])
+        if column.kind == "text":
+            return self._level(column, text, typed=self._define(f"typeof({raw}) NOT IN ('text', 'VARCHAR')", []))
+        word = f"lower({text})"
+        gap = self._define(f"{text} IS NULL OR {among(word, MISSING_CELLS)} OR {among(text, MISSING_UNLESS_TEXT)}", [text])
+        if column.kind == "boolean":
+            cases = [f"WHEN {among(word, YES)} THEN 1e0", f"WHEN {among(word, NO)} THEN 0e0"]
+        else:
+            cases = [
+                f"WHEN {among(word, ['inf', '+inf', 'infinity', '+infinity'])} THEN {INF}",
+                f"WHEN {among(word, ['-inf', '-infinity'])} THEN -{INF}",
+                f"ELSE {self._days(text) if column.kind == 'date' else self._number(text, self._define(raw, []))}",
+            ]
+        value = self._define(case([f"WHEN {gap} THEN NULL", *cases]), [gap])
+        return Reading(value, [self._define(f"{gap} OR {value} IS NOT NULL", [value])])
+
+    def _number(self, text: str, cell: str) -> str:
+        value = f"CAST({cell} AS DOUBLE)"
+        if self._is_sqlite:
+            # Its cast takes any text for a number, such as 1,200 for 1. The comparison holds only for a true one.
+            of_text = f"CAST({text} AS DOUBLE)"
+            return f"CASE WHEN {value} = {cell} THEN {value} WHEN {of_text} = {text} THEN {of_text} END"
+        # By way of its text, a 32-bit 0.8 is 0.8, and not 0.800000012.
+        return f"CASE WHEN typeof({cell}) IN ('BOOLEAN', 'DOUBLE') THEN {value} ELSE CAST({text} AS DOUBLE) END"
+
+    def _days(self, text: str) -> str:
+        """Since 1970. A time is in UTC unless it has an offset."""
+        iso = self._define(f"replace({text}, '/', '-')", [text])
+        if not self._is_sqlite:
+            # A cast to TIMESTAMP drops an offset, and one to TIMESTAMPTZ gives the session's zone to a time without one.
+            has_zone = f"regexp_matches({iso}, '[0-9][ T][0-9][0-9:.]* *[-+A-Za-z]')"
+            moments = (f"epoch_us(CAST({iso} AS {kind}))" for kind in ("TIMESTAMPTZ", "TIMESTAMP"))
+            return "CASE WHEN {} THEN {} ELSE {} END / 864e8".format(has_zone, *moments)
+        # SQLite knows an offset only as +02:00. It would take a bare number for a Julian day, and a bare time for a date.
+        offset = f"{iso} GLOB '*:*[-+][0-9][0-9]"
+        split = f"substr({iso}, 1, length({iso}) - 2) || ':' || substr({iso}, -2)"
+        moment = f"CASE WHEN {offset}' THEN {iso} || ':00' WHEN {offset}[0-9][0-9]' THEN {split} ELSE {iso} END"
+        is_date = f"date(substr({iso}, 1, 10), '+0 days') = substr({iso}, 1, 10)"
+        return f"CASE WHEN {is_date} THEN round((julianday({moment}) - 2440587.5) * 864e5) / 864e5 END"
+
+    def _level(self, column: Column, text: str, typed: str) -> Reading:
+        """The empty text stands for a level that the model never saw.
+
+        A cell that is `typed`, and so no text, may be the number 501 for the level 00501, or a flag for the level True.
+        """
+        levels, spelled = list(map(stripped, column.levels)), self._spelling(text)
+        read_as: dict[tuple[str, ...], list[str]] = {}
+        for level in filter(_typed_texts, levels):
+            read_as.setdefault(_typed_texts(level), []).append(level)
+        cases = [f"WHEN {typed} AND {among(text, texts)} THEN {string(own[0])}" for texts, own in read_as.items()]
+        cases += [f"WHEN {among(one, levels)} THEN {one}" for one in (text, spelled)]
+        for known, level in levels_by_text(column).items():
+            if forms := (_accent_forms(known) if self._is_sqlite else {known}) - {level}:
+                cases.append(f"WHEN {among(spelled, forms)} THEN {string(level)}")
+        cases.append(f"WHEN {text} IS NULL OR {among(f'lower({spelled})', MISSING_CELLS)} THEN NULL")
+        value = self._define(case([*cases, f"ELSE {string(OTHER if OTHER in levels else '')}"]), [spelled])
+        doubtful = [one for texts, own in read_as.items() if len(own) > 1 for one in texts]
+        if not doubtful:
+            return Reading(value, [])
+        return Reading(value, [self._define(f"{text} IS NULL OR NOT ({typed} AND {among(text, doubtful)})", [text])])
+
+    def _spelling(self, text: str) -> str:
+        """As `_spelling.spelling`, but SQLite cannot join an accent to its letter."""
+        blanks = self._characters(BLANKS)
+        if not self._is_sqlite:
+            invisible, spaces = ("".join(f"\\x{{{ord(one):X}}}" for one in own) for own in (INVISIBLE, SPACES))
+            spaced = f"regexp_replace(regexp_replace({text}, '[{invisible}]', '', 'g'), '[{spaces}]+', ' ', 'g')"
+            return self._define(f"nfc_normalize(trim({spaced}, {blanks}))", [text])
+        mark = INVISIBLE[-1]
+        changes = [(one, "") for one in INVISIBLE] + [(one, " ") for one in SPACES]
+        changes += [(" ", " " + mark), (mark + " ", ""), (mark, "")]  # These leave one space of each run.
+        # `replace` cannot find the zero bytes of padding, at which `length` stops.
+        text = self._define(f"substr({text}, 1, length({text}))", [text])
+        for start in range(0, len(changes), MOST_NESTED):
+            sql = text
+            for old, new in changes[start : start + MOST_NESTED]:
+                sql = f"replace({sql}, {self._characters(old)}, {self._characters(new)})"
+            text = self._define(sql, [text])
+        return self._define(f"trim({text}, {blanks})", [text])
+
+    def _characters(self, text: str) -> str:
+        if self._is_sqlite:
+            return f"char({', '.join(str(ord(one)) for one in text)})" if text else "''"
+        return f"decode(unhex('{text.encode().hex()}'))"
+
+
+def _accent_forms(text: str) -> set[str]:
+    """The texts that become this one when their accents are joined to their letters."""
+    if normalize("NFC", text) != text:
+        return {text}
+    letters = []
+    for letter in text:
+        base, *marks = normalize("NFD", letter)
+        orders = [base + "".join(order) for order in permutations(marks)]
+        forms = {normalize("NFC", one[:end]) + one[end:] for one in orders for end in range(len(one) + 1)}
+        letters.append([form for form in forms if normalize("NFC", form) == letter])
+    if math.prod(map(len, letters)) > MOST_FORMS:
+        return {text, normalize("NFD", text)}
+    return set(map("".join, product(*letters)))
+
+
+def _typed_texts(level: str) -> tuple[str, ...]:
+    """The texts of the flag or the number for which a level may have been taken."""
+    if level.lower() in ("false", "true"):
+        return level.lower(), str(int(level.lower() in YES))
+    try:
+        return repr(float(level)), repr(float(level)).removesuffix(".0")
+    except ValueError:
+        return ()
+
+
+def case(lines: Iterable[str]) -> str:
+    return "\n      ".join(["CASE", *lines]) + " END"
+
+
+def among(sql: str, texts: Iterable[str]) -> str:
+    return f"{sql} IN ({', '.join(map(string, sorted(texts)))})"
+
+
+def string(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"

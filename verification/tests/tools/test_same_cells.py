@@ -1,0 +1,129 @@
+"""The same cells go through a site's reader, through Python and through both SQL engines, and get the same scores."""
+
+import csv
+import json
+import unicodedata
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import Ridge
+from numpy.testing import assert_allclose, assert_array_equal
+
+from ...harness.command import ROOT
+from ...harness.command import larkspur as command
+from .books import ANY_SCRIPT, cluster_of
+from .engines import TABLE, queried
+
+SITES_TABLE = ROOT / "site/src/main/resources/org/larkspur/site/source/cells.json"
+WORDS = json.loads(SITES_TABLE.read_text())
+LEVELS = ["car", "small business", "Crédit Général", "Việt", "서울", "7", "None"]
+GAPS = [spelled for mark in WORDS["missing"] for spelled in (mark, mark.upper(), f" {mark} ")]
+OTHER_GAPS = GAPS + WORDS["missing_unless_text"]
+CELLS = {
+    "purpose": [
+        *GAPS,
+        *(unicodedata.normalize(form, level) for level in LEVELS for form in ("NFC", "NFD")),
+        *(f"{space}small{space}{space} business{space}" for space in WORDS["spaces"]),
+        *(f"{mark}small {mark} busi{mark}ness" for mark in WORDS["invisible"][1:]),
+        *["Cre\u0301dit Général", "Viê\u0323t", "7.0", "\u00a0", "NA\u200b"],
+    ],
+    "paid": [*OTHER_GAPS, *WORDS["yes"], *map(str.upper, WORDS["no"]), "TRUE", "false", "1", "0.0"],
+    "rate": [*OTHER_GAPS, "0.8", " .7\t", "+3e-1", "\u20031"],
+    "issued": [
+        *OTHER_GAPS,
+        *["2023-01-31", "2023/01/31", "2023-01-31 00:30", "2023-01-31T00:30:00.25"],
+        *(f"2023-01-31{t}00:30:00{zone}" for t in "T " for zone in ("Z", "+02", "+02:00", "-0530", ".5-11:00")),
+    ],
+}
+both = pytest.mark.parametrize("dialect", ["duckdb", "sqlite"])
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    random, rows = np.random.default_rng(2204), 4000
+    loans = pd.DataFrame({"purpose": random.choice(LEVELS, rows), "paid": pd.array(random.random(rows) < 0.5)})
+    loans["rate"] = random.integers(1, 11, rows) / 10
+    loans["issued"] = pd.Timestamp("2023-01-01") + pd.to_timedelta(random.integers(0, 60, rows), "D")
+    loans = loans.mask(random.random(loans.shape) < 0.1).assign(margin=random.normal(size=rows))
+    with cluster_of(tmp_path_factory.mktemp("cells"), {"north": loans}, ANY_SCRIPT) as cluster:
+        yield larkspur.connect(cluster.folder)
+
+
+def fitted(client, column, **options):
+    return Ridge(client=client, **options).fit("loans", "margin", [column])
+
+
+def in_sql(model, dialect, cells, kind=None):
+    [column] = model.feature_names_in_
+    rows = pd.DataFrame({"key": range(len(cells)), column: cells})
+    query = model.to_sql(TABLE, dialect=dialect, keep="key")
+    return queried(dialect, query, rows, kind and {column: kind}).sort_values("key").score.astype(float)
+
+
+def as_a_site_reads(folder, column, cells):
+    """Each cell in its plainest form. A pooled run has the sites' reader, and may write rows."""
+    (folder / "data/north").mkdir(parents=True)
+    pd.DataFrame({column.name: cells}).to_csv(folder / "data/north/loans.csv", index_label="key", quoting=csv.QUOTE_ALL)
+    schema = {"name": column.name, "kind": column.kind} | ({"levels": column.levels} if column.levels else {})
+    (folder / "data/north/loans.schema.json").write_text(json.dumps({"columns": [schema]}))
+    (folder / "rows.dml").write_text('x = read("loans")[, 1]\nwrite(replace(target=x, pattern=NaN, replacement=-1), "x")')
+    command("run", "--pooled", folder / "data", folder / "rows.dml", "-o", folder)
+    plain = {"text": lambda code: column.levels[int(code) - 1], "date": lambda days: pd.Timestamp(round(days * 864e5), unit="ms")}
+    return [None if code < 0 else plain.get(column.kind, float)(code) for code in np.loadtxt(folder / "x.csv")]
+
+
+def test_the_client_ships_the_sites_table():
+    assert (ROOT / "python/larkspur/cells.json").read_text() == SITES_TABLE.read_text()
+
+
+@pytest.mark.parametrize("name", CELLS)
+def test_every_spelling_is_read_alike(client, name, tmp_path):
+    model, cells = fitted(client, name), CELLS[name]
+    scores = model.predict({name: as_a_site_reads(tmp_path, client.datasets()["loans"].schema[name], cells)})
+    assert len(set(scores)) > 2
+    assert_allclose(model.predict({name: cells}), scores, rtol=0, atol=1e-12)
+    for dialect in "duckdb", "sqlite":
+        assert_allclose(in_sql(model, dialect, cells), scores, rtol=0, atol=1e-12, err_msg=dialect)
+
+
+@both
+def test_padding_with_zero_bytes_is_no_part_of_a_level(client, dialect):
+    model = fitted(client, "purpose")
+    for scores in model.predict({"purpose": ["car\0\0"]}), in_sql(model, dialect, ["car\0\0"]):
+        assert_allclose(scores, model.predict({"purpose": ["car"]}))
+
+
+def test_a_32_bit_number_on_an_edge_stays_in_its_bin(client):
+    model, rates = fitted(client, "rate", encoding="onehot"), np.append(np.arange(1, 11) / 10, np.nan)
+    narrow, scores = rates.astype(np.float32), model.predict({"rate": rates})
+    for cells in narrow, [*narrow[:-1], np.nan], pd.Series(narrow, dtype="Float32"), np.ma.masked_invalid(narrow):
+        assert_array_equal(model.predict({"rate": cells}), scores)
+    assert_array_equal(model.predict(narrow[:, None]), scores)
+    for kind in "FLOAT", "DECIMAL(38, 18)":
+        assert_allclose(in_sql(model, "duckdb", rates, kind), scores, rtol=1e-12)
+
+
+def test_the_zone_of_a_session_moves_no_time(client):
+    model, times = fitted(client, "issued"), pd.date_range("2023-03-20", periods=12, tz="America/New_York")
+    scores = model.predict({"issued": times.tz_convert("UTC").tz_localize(None)})
+    assert_allclose(model.predict({"issued": pd.Series(times)}), scores, rtol=0, atol=1e-12)
+    assert_allclose(in_sql(model, "duckdb", times, "TIMESTAMPTZ"), scores, rtol=0, atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("dialect", "name", "cells"),
+    [
+        ("duckdb", "paid", ["maybe", "2"]),
+        ("sqlite", "paid", [2, -1]),
+        ("sqlite", "rate", ["high", "0,8"]),
+        ("sqlite", "issued", ["soon", "now", "12:30", "19388", "2023-02-31", "01/02/2023"]),
+    ],
+)
+def test_a_cell_that_cannot_be_read_is_not_taken_for_a_gap(client, dialect, name, cells):
+    model = fitted(client, name)
+    assert in_sql(model, dialect, cells).isna().all()
+    for cell in cells:
+        with pytest.raises(ValueError, match=f"the column '{name}' holds"):
+            model.predict({name: [cell]})
