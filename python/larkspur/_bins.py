@@ -9,11 +9,9 @@ from typing import Any
 import numpy as np
 
 from . import _arguments, _dml
-from ._coding import FIRST_DAY, LAST_DAY, date_text
+from ._coding import MISSING, edge_text
 from ._labels import Matrix
 from ._library import unstacked
-
-MISSING = "(missing)"
 
 Bins = int | Sequence[float]
 """How many bins are wanted at most, or their edges."""
@@ -132,8 +130,3 @@ def _any_level(values: str, part: Bin) -> str:
     tests = [f"is.nan({values})"] * part.missing
     tests += [_dml.is_any(values, part.codes)] if part.codes else []
     return tests[0] if len(tests) == 1 else f"({' | '.join(tests)})"
-
-
-def edge_text(value: float, kind: str) -> str:
-    """Beside an endless date, an edge may lie beyond the calendar."""
-    return date_text(value) if kind == "date" and FIRST_DAY <= value <= LAST_DAY else f"{value:.15g}"

@@ -10,11 +10,11 @@ ESCAPES = str.maketrans({"\\": "\\\\", '"': '\\"', "\n": "\\n", "\r": "\\r", "\t
 
 
 class Text(str):
-    """The DML of a text column, with its levels by their codes."""
+    """The DML of a text column, with the levels that each of a model's codes stands for."""
 
-    levels: Mapping[float, str]
+    levels: Mapping[float, Sequence[str]]
 
-    def __new__(cls, dml: str, levels: Mapping[float, str]) -> Self:
+    def __new__(cls, dml: str, levels: Mapping[float, Sequence[str]]) -> Self:
         text = super().__new__(cls, dml)
         text.levels = levels
         return text
@@ -34,7 +34,7 @@ def is_any(values: str, codes: Sequence[float]) -> str:
     """Tests for some of a column's values. A level goes by its name, since a later publication may shift its code."""
     if not isinstance(values, Text):
         return f"({' | '.join(f'{values} == {number(code)}' for code in codes)})"
-    names = [string(values.levels[code]) for code in codes]
+    names = [string(level) for code in codes for level in values.levels[code]]
     return f"({values} == {names[0]})" if len(names) == 1 else f"is.element({values}, list({', '.join(names)}))"
 
 

@@ -7,7 +7,8 @@ from typing import Any
 import numpy as np
 
 from . import _dml
-from ._bins import MISSING, Bin, indicators
+from ._bins import Bin, indicators
+from ._coding import MISSING
 from ._expressions import Term
 from ._labels import Matrix
 from ._selection import Variable

@@ -17,6 +17,7 @@ from ._coding import coded_columns
 from ._encoders import Binned, Encoder, Numeric
 from ._faults import unfilled
 from ._labels import Matrix, labelled
+from ._lenders import Choice
 from ._library import Call
 from ._preparation import Preparation
 from ._selection import Selection, Variable
@@ -77,6 +78,7 @@ class Estimator(Preparation):
             "format": FORMAT,
             "model": type(self).__name__,
             "parameters": self.get_params() | {"client": None},
+            "lenders": [choice._asdict() for choice in self.client._choices] if self.client else [],
             "encoders": [_encoders.to_plain(encoder) for encoder in self._encoders],
             "offsets": [_encoders.to_plain(encoder) for encoder in self._offsets],
             "fitted": fitted,
@@ -88,10 +90,6 @@ class Estimator(Preparation):
         given = self.get_params().items()
         changed = [f"{n}={value!r}" for n, value in given if n != "client" and repr(value) != repr(defaults[n].default)]
         return f"{type(self).__name__}({', '.join(changed)})"
-
-    def __getstate__(self) -> dict[str, Any]:
-        """A saved model must not carry its analyst's token."""
-        return self.__dict__ | {"client": None}
 
     def _snapshot(self) -> Snapshot:
         return Snapshot(self.client or connect())
@@ -133,7 +131,7 @@ class Estimator(Preparation):
             if encoder.variable.levels and encoder.features and not encoder.woe and " | " in encoder.labels[0]:
                 _arguments.warn(
                     f"the reference of '{encoder.variable.name}' is '{encoder.labels[0]}', since a level has too few "
-                    "rows at some lender, or in some segment, fold or append. Leave that lender out to keep them apart."
+                    "rows at some lender. Leave that lender out to keep them apart."
                 )
         handed = {"columns": call.columns(variables), "model": f"job:{result.job_id}"}
         return Prepared(handed, encoders, list(map(round, result["rows"].flat)), bool(result["model_pairs"].all()))
@@ -180,11 +178,16 @@ class Estimator(Preparation):
 
 
 def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
-    """Reads a model that `save` wrote. It needs a client only to be validated at the sites."""
+    """Reads a model that `save` wrote. It needs a connection only to be validated at the sites.
+
+    Without a `client` it uses the default connection, with the `only` and `without` that its own client had.
+    """
     try:
         saved = json.loads(Path(file).read_text(encoding="utf-8"), object_hook=_from_json)
         if saved["format"] != FORMAT:
             raise ValueError(f"its format is {saved['format']}, and this client reads {FORMAT}")
+        if client is None and saved.get("lenders"):
+            client = Client(None, [Choice(**choice) for choice in saved["lenders"]])
         model = Estimator.kinds[saved["model"]](**saved["parameters"] | {"client": client})
         model._encoders = [_encoders.from_plain(plain) for plain in saved["encoders"]]
         model._offsets = [_encoders.from_plain(plain) for plain in saved["offsets"]]

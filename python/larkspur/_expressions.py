@@ -96,6 +96,12 @@ class Term:
     def columns(self) -> list[Column]:
         return [term.operands[0] for term in self.terms() if term.operator == "column"]
 
+    def names_level(self, column: Column, level: str) -> bool:
+        if level not in column.levels:
+            return False
+        sides = {Term("column", (column,)), Term("constant", (column.levels.index(level) + 1.0,))}
+        return any(set(term.operands) == sides for term in self.terms())
+
     def conjuncts(self) -> list["Term"]:
         """The conditions that `and` joins."""
         return [part for side in self.operands for part in side.conjuncts()] if self.operator == "And" else [self]

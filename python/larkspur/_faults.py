@@ -1,8 +1,11 @@
 """Puts what the library's procedures find wrong into the terms of the analyst's call."""
 
+import math
 from collections.abc import Mapping
 
 from . import _arguments
+from ._coding import MISSING, edge_text
+from ._expressions import spelled
 from ._selection import Selection, Variable
 from .errors import LarkspurError, NumericallyUnstable, ScriptError, TooFewRows
 
@@ -12,6 +15,7 @@ REMEDIES = {
     "DOMINATED_CELL": "One or two rows outweigh the rest at that lender. Try winsorize=0.01, or a logarithm.",
     "NEARLY_CONSTANT": "All but a few of that lender's rows have one value. Leave the column out, or widen `where`.",
 }
+KEEP_APART = "To keep them apart, use fewer folds, cut `where` by fewer columns, or leave out the lender that has those rows."
 UNSTABLE = (
     "Some columns may depend on others, or a level may have only one class of the label. "
     "Leave one out of `columns`, raise `min_frequency`, add a penalty, or loosen `tolerance`."
@@ -60,6 +64,14 @@ def error(
             f"'{variables[subject].name}' is a derived number, which has no one-hot bins at sites that approve their scripts",
             'Bin the stored column, keep this one a number, or give it the encoding "woe".',
         )
+    if problem == "tests a column with missing values":
+        label = variables[subject]
+        column = spelled(label.outcomes[round(float(detail)) - 1].name)
+        return ScriptError(
+            f"the label '{label.name}' is not known in every row, since {column} has missing values",
+            f'Add "notna({column})" to `where`, or leave out the lender that lacks them. '
+            f"To count those rows as non-events, give 'notna({column}) and ({label.name})'.",
+        )
     of_role = _of_role(ROLES[subject], variables[subject], problem, where) if subject in ROLES else None
     return of_role or _of_column(variables[subject], problem, detail)
 
@@ -84,12 +96,31 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "
             "at some lender. Keep it a number, or ask the owners to pool its rare values."
         )
+    elif problem == "has levels that cannot be kept apart":
+        _arguments.warn(f"bins were merged: {_inseparable(variable, detail)}. {KEEP_APART}")
+    elif problem == "has numbers beyond the last edge":
+        _arguments.warn(
+            f"many values of '{variable.name}' are beyond 1e15 in size, where bins are not divided. "
+            f'Scale it, as in "({variable.expression}) / 1e9".'
+        )
     elif problem == "is not clipped":
         _arguments.warn(
             f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "
             "there. Raise winsorize, widen `where`, or give limits of your own, as in "
             f'"min(max({variable.expression}, <low>), <high>)".'
         )
+
+
+def _inseparable(variable: Variable, codes: str) -> str:
+    names = [
+        MISSING if math.isnan(code) else variable.levels.get(code) or edge_text(code, variable.kind)
+        for code in map(float, codes.split())
+    ]
+    levels = " and ".join(f"'{name}'" for name in names) + " and the bin beside it" * (len(names) == 1)
+    return (
+        f"{levels} of '{variable.name}' cannot be kept apart, since that would single out a few rows "
+        "of some lender, or of one of its segments, folds or appends"
+    )
 
 
 def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> LarkspurError | None:
@@ -127,7 +158,7 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has missing values":
             return ScriptError(f"'{name}' {problem}", 'Give impute="mean", or filter them out.')
         case "has missing values, and no fill":
-            return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=<a number>.")
+            return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=\"fixed\" or impute=<a number>.")
         case "has infinite values":
             return ScriptError(
                 f"'{name}' {problem}",
@@ -145,6 +176,24 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
                 f"'{name}' is missing or infinite in only a few rows at some lender, which a fill would pick out",
                 'Fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". '
                 'Or give encoding="woe" or "onehot", which put those rows in a bin with others.',
+            )
+        case "has a few gaps that take another fill":
+            asked, fixed = (edge_text(float(f"{float(fill):.9g}"), variable.kind) for fill in detail.split())
+            return TooFewRows(
+                f"the gaps of '{name}' cannot be filled with {asked}: some lender has only a few of them, "
+                f"and sites that approve their scripts then take no fill but {fixed}",
+                f'Give impute="fixed" to fill them with {fixed}. Or bin the column with encoding="woe" or "onehot", '
+                "or leave out that lender, or ask its owner to fill the gaps.",
+            )
+        case "has levels that cannot be kept apart":
+            remedy = "Give merge_levels=True to let them share a coefficient."
+            return TooFewRows(_inseparable(variable, detail), f"{remedy} {KEEP_APART}")
+        case "has many rows on the edges of its bins":
+            return TooFewRows(
+                f"'{name}' has no bins at sites that approve their scripts: it must take those of its column, or of "
+                "the inverse ratio, and many rows lie within rounding of their edges",
+                "Bin the stored column in place of its logarithm, root or square. Turn a ratio upside down. "
+                "Either tells as much of the label.",
             )
         case "has too few rows for a fill":
             return TooFewRows(

@@ -2,10 +2,17 @@
 
 import math
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from ._coordinators import Coordinators
+
+
+class Choice(NamedTuple):
+    """One call of `only`, which keeps the sites that it names, or of `without`."""
+
+    names: Sequence[str]
+    keep: bool
 
 
 class SomeSites:

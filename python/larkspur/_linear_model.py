@@ -101,7 +101,7 @@ class LinearModel(Estimator):
             model._offsets = [] if fit.offset is None else [Numeric(fit.offset, math.nan)]
             model._keep_fit(selection, result, encoders, count)
             first, last = last, last + len(model.feature_names_) + 1
-            model._keep_coefficients(result["coefficients"][first:last], member)
+            model._keep_coefficients(result["coefficients"][first:last], f" without fold {member + 1}" if folds else "")
             used = [encoder.variable for encoder in encoders]
             model.across_sites_ = len({selection.sites(variable) for variable in [label, *used]}) > 1
             model.in_job_ = {
@@ -210,7 +210,7 @@ class LinearModel(Estimator):
         call, actual_rows, args = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset, bins)
         if actual_rows is not None:
             for name, encoders in (("actual_columns", self._encoders), ("actual_offset", self._offsets)):
-                args[name] = ", ".join(actual_rows.formula(e.variable.term, qualified=True) for e in encoders) or None
+                args[name] = ", ".join(actual_rows.counterpart(e.variable.term, call.selection) for e in encoders) or None
         return stability.compare(self._run_on_scores(call, "psi", args), PREDICTION, bins)
 
     @restarting
@@ -303,16 +303,17 @@ class LinearModel(Estimator):
                 raise errors.NumericallyUnstable(UNDETERMINED, UNSTABLE, job_id=error.job_id) from None
             raise
 
-    def _keep_coefficients(self, coefficients: Matrix, member: int) -> None:
+    def _keep_coefficients(self, coefficients: Matrix, fold: str) -> None:
+        """`fold` ends the names of the lines that the job printed of this model."""
         estimates, standard_errors = coefficients.T
         standard_errors = np.where(standard_errors > 0, standard_errors, np.nan)
         self.coef_, self.coef_stderr_ = estimates[:-1], standard_errors[:-1]
         self.intercept_, self.intercept_stderr_ = float(estimates[-1]), float(standard_errors[-1])
         # Other rounding changes these two without changing the fit, so they are printed and are not outputs.
-        printed = dict(line.split(": ") for line in self.result_.printed[2 * member : 2 * member + 2])
-        self.n_iter_ = int(printed.get("iterations", 1))
+        printed = dict(line.partition(": ")[::2] for line in self.result_.printed)
+        self.n_iter_ = int(printed.get(f"iterations{fold}", 1))
         claimed = self.result_.estimated_error
-        claimed["coefficients"] = max(claimed["coefficients"], float(printed.get("error left", 0)))
+        claimed["coefficients"] = max(claimed["coefficients"], float(printed.get(f"error left{fold}", 0)))
 
     def _slopes(self, factor: float = 1.0) -> list[tuple[Encoder, Matrix]]:
         """What one unit of each of an encoder's features adds to the score, times the factor."""

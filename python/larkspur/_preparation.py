@@ -32,6 +32,10 @@ class Preparation:
     # Gains a fit that a few extreme values cannot sway. Off because it changes the data, and slows the scan. Turn it
     # on for heavy-tailed columns. The gain was not measured. See journal/0163 and journal/0834.
     winsorize: float = 0.0
+    # Gains a one-hot fit where a level has only a row or two in some segment, fold or append. Off because that level
+    # then shares the largest one's coefficient. Turn it on if the levels that the refusal names do not matter to you.
+    # See journal/2203.
+    merge_levels: bool = False
 
     def _check_preparation(self, variables: Sequence[Variable], has_classes: bool) -> None:
         chosen = self.encoding if isinstance(self.encoding, Mapping) else {variables[0].name: self.encoding}
@@ -47,8 +51,9 @@ class Preparation:
         _arguments.between("winsorize", self.winsorize, 0, 0.25)
         _arguments.true_or_false("monotonic", self.monotonic)
         _arguments.true_or_false("missing_indicator", self.missing_indicator)
+        _arguments.true_or_false("merge_levels", self.merge_levels)
         if not (_arguments.is_number(self.impute) and math.isfinite(self.impute)):
-            _arguments.one_of("impute, unless it is a number,", self.impute, ("mean", "median", None))
+            _arguments.one_of("impute, unless it is a number,", self.impute, ("mean", "median", "fixed", None))
         self._require_effect(variables)
 
     def _require_effect(self, variables: Sequence[Variable]) -> None:
@@ -80,5 +85,6 @@ class Preparation:
             "min_frequency": float(self.min_frequency),
             "winsorize": float(self.winsorize),
             "missing_indicator": bool(self.missing_indicator),
+            "merge_levels": bool(self.merge_levels),
             **({"fill": float(self.impute)} if isinstance(self.impute, Real) else {"impute": self.impute or "none"}),
         }

@@ -6,7 +6,7 @@ from typing import Any
 
 from . import _dml, errors
 from ._coding import OTHER
-from ._expressions import Term, chain, condition, finite, parse, spelled
+from ._expressions import LOGICAL, Term, chain, condition, finite, parse, spelled
 from .catalog import Column, Dataset, Holding, suggestion
 
 Columns = str | Sequence[str] | None
@@ -31,6 +31,14 @@ class Variable:
     @property
     def hint_to_filter(self) -> str:
         return f'Add "notna({self.expression})" to `where`.'
+
+    @property
+    def outcomes(self) -> list[Column]:
+        """As a label: the columns that its conditions test, but for those whose gaps it provides for."""
+        terms = self.term.terms()
+        provided = {column for term in terms if term.operator in ("isna", "notna", "fillna") for column in term.columns()}
+        tested = (column for term in terms if term.operator in LOGICAL for column in term.columns())
+        return [column for column in dict.fromkeys(tested) if column not in provided]
 
     @property
     def levels(self) -> dict[float, str]:
@@ -104,13 +112,21 @@ class Selection:
             self.datasets_read.add(dataset)
             return _dml.name(f"{dataset}.{column}" if qualified else name)
 
-        for column in term.columns():
-            self._require_same_coding(column)
+        self._require_same_meaning(term)
         self.datasets_read.add(self.dataset.name)
         place = f", {name_of(self.dataset.columns[0])}" if qualified else ""
         if term is self._site_term:
             return f"site({_dml.string(term.operands[0])}{place})"
         return term.formula(name_of, place)
+
+    def counterpart(self, term: Term, main: "Selection") -> str:
+        """The formula of a term that a job compares, code by code, with the same term in its `main` dataset."""
+        for name in (column.name for column in term.columns()):
+            if self._column(name) != main._column(name):
+                raise ValueError(
+                    f"'{name}' has another kind or other levels in '{self.dataset.name}' than in '{main.dataset.name}'"
+                )
+        return self.formula(term, qualified=True)
 
     def cohort(self, qualified: bool = False) -> str | None:
         """The filter as a formula."""
@@ -120,7 +136,11 @@ class Selection:
     def values(self, variable: Variable) -> str:
         """The name, in the script, of a variable's values on the cohort."""
         name = self._on_cohort(self._dml(variable.term))
-        return _dml.Text(name, variable.levels) if variable.kind == "text" else name
+        if variable.kind != "text":
+            return name
+        [column] = variable.term.columns()
+        new = sorted(set(self._column(column.name).levels) - set(column.levels))
+        return _dml.Text(name, {code: [level, *new * (level == OTHER)] for code, level in variable.levels.items()})
 
     def short_name(self, name: str) -> str | None:
         """`dataset.column` without the dataset, unless that is the name of another column."""
@@ -175,19 +195,23 @@ class Selection:
         return self._define(f"read({_dml.string(dataset)}){rows}", "data")
 
     def _dml(self, term: Term) -> str:
-        for column in term.columns():
-            self._require_same_coding(column)
+        self._require_same_meaning(term)
         return term.dml(self._column_dml, lambda: self._read(self.dataset.name))
 
     def _column_dml(self, name: str) -> str:
         dataset, column = self._find(name)
         return f"{self._read(dataset)}[, {_dml.string(column)}]"
 
-    def _require_same_coding(self, column: Column) -> None:
-        """A fitted model has a bin for each level that it knew, and none for a new one."""
-        found = self._column(column.name)
-        if (found.kind, tuple(found.levels)) != (column.kind, tuple(column.levels)):
-            raise ValueError(f"'{column.name}' has another kind or other levels in '{self.dataset.name}' than before")
+    def _require_same_meaning(self, term: Term) -> None:
+        """A fitted model knows its levels by name, so they may have moved, and others may have joined them."""
+        for column in term.columns():
+            found, place = self._column(column.name), f"'{column.name}' in '{self.dataset.name}'"
+            if found.kind != column.kind:
+                raise ValueError(f"{place} is {found.kind}, and was {column.kind} in the fit: fit the model again")
+            if gone := set(column.levels) - set(found.levels):
+                raise ValueError(f"{place} lacks the model's level '{min(gone)}': fit the model again")
+            if (new := set(found.levels) - set(column.levels)) and term.names_level(column, OTHER):
+                raise ValueError(f"the model tests {place} for {OTHER}, which has lost '{min(new)}': fit it again")
 
     def _holds(self, dataset: str, column: str) -> bool:
         return dataset in self._catalog and column in self._catalog[dataset].columns

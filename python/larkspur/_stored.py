@@ -52,7 +52,7 @@ def _encoder(variable: Variable, rows: Matrix) -> Encoder:
         )
     codes = {level: code for code, level in _level_ids(variable).items()}
     bins, woe = [], []
-    for own in unstacked(np.roll(rows, -1, axis=1)).values():
+    for own in unstacked(np.roll(rows[rows[:, 0] > 0], -1, axis=1)).values():
         lower, upper, missing, value = own[0, :4].tolist()
         bins.append(Bin(lower, upper, tuple(codes[level] for level in own[:, -1] if level), bool(missing)))
         woe.append(value)
@@ -63,8 +63,9 @@ def _rows(encoder: Encoder) -> list[list[float]]:
     if isinstance(encoder, Numeric):
         return [[0, encoder.lower, encoder.upper, encoder.indicator, encoder.fill, encoder.complete, math.nan, 0]]
     ids, values = _level_ids(encoder.variable), encoder.woe or [math.nan] * len(encoder.bins)
+    unseen = sorted(ids.keys() - {code for part in encoder.bins for code in part.codes})
     return [
         [number, part.lower, part.upper, part.missing, value, 0, math.nan, level]
         for number, (part, value) in enumerate(zip(encoder.bins, values, strict=True), 1)
         for level in [ids[code] for code in part.codes] or [0]
-    ]
+    ] + [[-1, math.inf, -math.inf, 0, math.nan, 0, math.nan, ids[code]] for code in unseen]

@@ -4,6 +4,7 @@ import json
 import os
 import uuid
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ import numpy as np
 
 from . import errors, evidence, stability, summaries, validation
 from ._coordinators import Coordinators, trusting, urls_in
-from ._lenders import SomeSites
+from ._lenders import Choice, SomeSites
 from ._sign_in import SignIn
 from .catalog import Dataset
 from .job import Job, Progress, Result
@@ -71,16 +72,42 @@ class Client:
     psi = stability.psi
     validate = validation.validate
 
-    def __init__(self, coordinators: "Coordinators | SomeSites") -> None:
-        self._coordinators = coordinators
+    def __init__(
+        self,
+        coordinators: "Coordinators | SomeSites | None",
+        choices: Sequence[Choice] = (),
+        addresses: Sequence[str] = (),
+    ) -> None:
+        """`choices` are those that led to its sites. Without `coordinators`, it connects when it is first used."""
+        self._choices = tuple(choices)
+        self._addresses = tuple(coordinators.addresses if coordinators else addresses)
+        if coordinators:
+            self._coordinators = coordinators
+
+    @cached_property
+    def _coordinators(self) -> Any:
+        """A pickle or a saved model has no token. It takes the default connection's, and chooses its sites again."""
+        found = connect()._coordinators
+        if self._addresses and not set(self._addresses) & set(found.addresses):
+            raise ValueError(
+                f"this was pickled with a client of {', '.join(self._addresses)}, and connect() gives one of "
+                f"{', '.join(found.addresses)}: give it a client, as in model.set_params(client=consortium{self._chosen})"
+            )
+        for names, keep in self._choices:
+            found = SomeSites(found, names, keep=keep)
+        return found
+
+    @property
+    def _chosen(self) -> str:
+        return "".join(f".{'only' if keep else 'without'}({', '.join(map(repr, names))})" for names, keep in self._choices)
 
     def only(self, *sites: str) -> "Client":
         """A client whose every call covers just these sites' rows, and needs no other site."""
-        return Client(SomeSites(self._coordinators, sites, keep=True))
+        return Client(SomeSites(self._coordinators, sites, keep=True), [*self._choices, Choice(sites, True)])
 
     def without(self, *sites: str) -> "Client":
         """A client whose every call leaves out these sites' rows, and does not need them."""
-        return Client(SomeSites(self._coordinators, sites, keep=False))
+        return Client(SomeSites(self._coordinators, sites, keep=False), [*self._choices, Choice(sites, False)])
 
     def run(
         self,
@@ -144,8 +171,15 @@ class Client:
         """scikit-learn's `clone` copies an estimator's parameters, and this is one."""
         return self
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle must not carry its analyst's token."""
+        return Client, (None, self._choices, self._addresses)
+
+    def __copy__(self) -> "Client":
+        return self
+
     def __repr__(self) -> str:
-        return f"<Client of {', '.join(self._coordinators.addresses)}>"
+        return f"<Client of {', '.join(self._addresses) or 'connect()'}>{self._chosen}"
 
 
 def _repeatable(error: errors.Unavailable, request_id: str) -> errors.Unavailable:

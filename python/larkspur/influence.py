@@ -64,7 +64,7 @@ def leave_one_lender_out(
     def without(name: str) -> Any:
         try:
             return validated(name, client.without(name))
-        except (errors.TooFewRows, errors.NumericallyUnstable, errors.ScriptError) as error:
+        except (errors.TooFewRows, errors.NumericallyUnstable, errors.ScriptError, errors.PolicyDenied) as error:
             refused[name] = error
             return None
 

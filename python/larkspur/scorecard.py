@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from . import _arguments
-from ._bins import MISSING, Bin, edge_text
-from ._coding import OTHER
+from ._bins import Bin
+from ._coding import MISSING, OTHER, edge_text
 from ._encoders import Binned, Encoder, Numeric, contribution
 from ._labels import Matrix, table
 from ._sql import Query

@@ -54,7 +54,7 @@ def psi(
     call, actual_rows, args = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset, bins)
     variable = call.selection.variable(column)
     if actual_rows is not None:
-        args["actual_columns"] = actual_rows.formula(variable.term, qualified=True)
+        args["actual_columns"] = actual_rows.counterpart(variable.term, call.selection)
     return compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins)
 
 

@@ -104,7 +104,8 @@ def means(
     group = call.selection.variable(by)
     result = call.run("means", {"columns": call.columns(variables), "by": call.column("grouping", group), **grouping})
     parts, counts = _counted_bins(result, bins)
-    return bin_table(group, parts, {"count": counts} | _means(variables, result))
+    taken = ["count"] if group.levels else ["count", "lower", "upper"]
+    return bin_table(group, parts, {"count": counts} | _means(variables, result, taken))
 
 
 @restarting
@@ -142,8 +143,10 @@ def _counted_bins(result: Result, wanted: Bins) -> tuple[list[Bin], Any]:
     return parts, np.array([int(cell.count) for cell in cells])
 
 
-def _means(variables: Sequence[Variable], result: Result) -> dict[str, Any]:
-    return {variable.name: means for variable, means in zip(variables, unpacked(result["means"]).T, strict=True)}
+def _means(variables: Sequence[Variable], result: Result, taken: Sequence[str] = ("count",)) -> dict[str, Any]:
+    """`taken` are the names of the table's own columns."""
+    names = [f"mean of {one.name}" if one.name in taken else one.name for one in variables]
+    return dict(zip(names, unpacked(result["means"]).T, strict=True))
 
 
 def _descriptions(variables: Sequence[Variable], result: Result, shares: list[float]) -> Iterator[dict[str, Any]]:

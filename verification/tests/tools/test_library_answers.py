@@ -129,7 +129,10 @@ def test_no_bin_is_one_value_but_for_a_few_rows(client):
     means = client.means("loans", "income", by="late")
     assert_allclose(means.income, LOANS.income.groupby(LOANS.late > 0).mean(), rtol=1e-9)
     assert len(client.woe("loans", "late", "bad").table) == 2
-    assert len(Ridge(0, encoding="onehot", client=client).fit("loans", "income", ["late"]).coef_) == 1
+    model = Ridge(0, encoding="onehot", client=client)
+    with pytest.raises(errors.TooFewRows, match="'1' and '2' of 'late' cannot be kept apart"):
+        model.fit("loans", "income", ["late"])
+    assert len(model.set_params(merge_levels=True).fit("loans", "income", ["late"]).coef_) == 1
     assert len(client.without("north").means("loans", "income", by="late")) == 3
     with pytest.warns(UserWarning, match="only one bin"):
         assert len(client.means("loans", "income", by="cards")) == 1
@@ -165,12 +168,15 @@ def test_the_codes_of_text_are_not_summed(cluster, procedure):
 
 
 def test_no_argument_moves_the_fill_of_a_few_gaps(client):
-    def fill(lenders, where=None, **options):
-        model = Ridge(0, client=lenders, **options).fit("loans", "income", ["months"], where=where)
+    def fill(lenders, where=None, impute="fixed"):
+        model = Ridge(0, client=lenders, impute=impute).fit("loans", "income", ["months"], where=where)
         return model.preprocess(LOANS[:1]).iloc[0, 0]
 
     fills = [fill(client, where) for where in (None, 'term == "long"', 'term == "short"', "fold(5, 7) != 1")]
-    fills += [fill(client, impute="median"), fill(client.without("west"))]
+    fills += [fill(client.without("west"))]
+    for impute in "mean", "median":
+        with pytest.raises(errors.TooFewRows, match=f"'months' cannot be filled .* no fill but {fills[0]:.9g}"):
+            fill(client, impute=impute)
     assert all(one == other for one, other in combinations(fills, 2))
     assert LOANS.months.quantile(0.4) < fills[0] < LOANS.months.quantile(0.6)
 
@@ -186,7 +192,7 @@ def test_that_fill_is_learned_under_any_plan(cluster, force):
 @pytest.mark.parametrize("encoding", ["auto", "woe"])
 def test_an_ordinary_fit_on_such_columns_completes(client, encoding):
     columns = ["log(income)", "savings / income", "late", "log(1 + enquiries)", "months", "home", "arrears"]
-    model = LogisticRegression(penalty=None, encoding=encoding, client=client)
+    model = LogisticRegression(penalty=None, encoding=encoding, impute="fixed", client=client)
     model.fit("loans", "bad", columns[:-1], where='term == "long"')
     assert_matches_statsmodels(model, LOANS[LOANS.term == "long"])
     assert model.fit("loans", "bad", columns).validate("loans", "bad").rows == ROWS

@@ -1,0 +1,171 @@
+"""At sites that admit only the library a guard may refuse a call, but it never gives another figure than was asked for."""
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import PCA, LogisticRegression, Ridge, errors
+from numpy.testing import assert_allclose, assert_array_equal
+
+from .books import LIBRARY, cluster_of
+from .credit import members
+from .test_library import assert_matches_statsmodels
+
+ROWS = 16000
+LONG = 'term == "long"'
+
+
+def _loans():
+    random, south = np.random.default_rng(2201), np.arange(ROWS) >= ROWS // 2
+    price = random.integers(20, 400, ROWS) * 500
+    percent = np.where(random.random(ROWS) < 0.7, random.choice([60, 70, 80, 95], ROWS), random.integers(30, 101, ROWS))
+    loans = pd.DataFrame(
+        {
+            "term": np.where(np.arange(ROWS) % 4 == 0, "short", "long"),
+            "arrears": random.choice([0.0, 1, 2, 3], ROWS, p=[0.7, 0.15, 0.1, 0.05]),
+            "insured": pd.array(random.random(ROWS) < 0.9),
+            "income": random.lognormal(10 + south, 0.3).round(),
+            "fee": np.where(random.random(ROWS) < 0.5, 100, random.uniform(0, 200, ROWS)),
+            "price": price / 1000,
+            "loan": price * percent // 100 / 1000,
+            "rate": random.integers(1, 1001, ROWS) / 1000,
+            "home": random.choice(["flat", "house", "trailer"], ROWS, p=[0.35, 0.55, 0.1]),
+            "grade": random.choice([1, 2, 3], ROWS),
+            "job": random.choice(["clerk", "manager", "retired", "self"], ROWS),
+            "risk": random.uniform(0.2, 0.7, ROWS),
+            "weight": 2,
+        }
+    )
+    loans["bad"] = 1 * (random.random(ROWS) < loans.risk)
+    loans["late"] = loans.bad * (loans.job != "retired") * (loans.grade > 1)
+    loans["bonus"] = loans.income.mask((loans.job == "retired") | (loans.job == "self") & (random.random(ROWS) < 0.3))
+    loans["status"] = loans.bad.map({0: "good", 1: "bad"}).mask(south & (loans.term == "short"))
+    for number in range(3):
+        loans[f"score{number}"] = (loans.risk + random.normal(0, 0.02, ROWS)).round(5)
+    # The north lacks three cells in its short loans, of which only the first is on a trailer, or of rank 3.
+    loans.loc[[4, 8, 12], ["arrears", "insured", "income", "fee"]] = np.nan
+    short = (loans.term == "short") & (loans.index > 0)
+    loans.loc[0, ["home", "rate", "grade"]] = ["trailer", 0.1 + 0.2, 3]
+    loans.loc[short & (loans.home == "trailer"), "home"] = "flat"
+    loans["rank"] = loans.grade.mask(short & (loans.grade == 3), 1)
+    branch = random.integers(0, 10, ROWS)
+    for name, first in {"ten": 4_100_200_300, "fifteen": 410_020_030_040_050, "negative": -4_100_200_300_400}.items():
+        loans[name] = first + branch
+    return loans.assign(fraction=(41_002_003_000 + branch) / 1e10, huge=1e16 * (branch + 1), thirds=(branch + 1) / 3)
+
+
+LOANS = _loans()
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    books = {"north": LOANS[: ROWS // 2], "south": LOANS[ROWS // 2 :]}
+    policy = LIBRARY | {"weights": {"loans": ["weight"]}}
+    with cluster_of(tmp_path_factory.mktemp("guards"), books, policy) as cluster:
+        yield larkspur.connect(cluster.folder)
+
+
+def logit(client, column, where=None, **options):
+    return LogisticRegression(penalty=None, client=client, **options).fit("loans", "bad", [column], where=where)
+
+
+@pytest.mark.parametrize("impute", ["mean", "median"])
+@pytest.mark.parametrize(("column", "asked"), [("arrears", 0), ("insured", 1), ("income", LOANS.income.median() // 1000)])
+def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked, impute):
+    with pytest.raises(errors.TooFewRows, match=f"gaps of '{column}' cannot be filled with {asked:.0f}") as refusal:
+        logit(client, column, impute=impute)
+    assert 'impute="fixed"' in refusal.value.hint
+
+
+def test_a_median_that_the_sites_take_is_given(client):
+    model = logit(client, "fee", impute="median")
+    assert_array_equal(model.preprocess(LOANS).fee, LOANS.fee.fillna(LOANS.fee.median()))
+    assert_matches_statsmodels(model, LOANS)
+
+
+def test_the_fixed_fill_may_be_asked_for(client):
+    model = LogisticRegression(penalty=None, impute="fixed", client=client).fit("loans", "bad", ["arrears", "bonus"])
+    assert_allclose(model.preprocess({"arrears": [np.nan], "bonus": [np.nan]}), [[3, LOANS.bonus.mean()]], rtol=1e-9)
+    assert_matches_statsmodels(model, LOANS)
+
+
+def test_a_cohort_without_those_gaps_is_fitted_and_its_model_scores_none(client):
+    model = logit(client, "arrears", LONG)
+    assert_matches_statsmodels(model, LOANS[LOANS.term == "long"])
+    with pytest.raises(ValueError, match="'arrears' has missing values"):
+        model.predict_proba(LOANS)
+    with pytest.raises(errors.ScriptError, match="'arrears' has missing values"):
+        model.validate("loans", "bad")
+
+
+@pytest.mark.parametrize("formula", ["log(rate)", "log(1 + rate)", "sqrt(rate)", "rate ** 2", "loan / price"])
+def test_a_row_within_rounding_of_an_edge_is_counted_in_the_bin_that_holds_it(client, formula):
+    table = client.woe("loans", formula, "bad", bins=100).table
+    assert len(table) > 8
+    assert_array_equal(table["count"], np.sum(members(LOANS.eval(formula), table), axis=1))
+    assert logit(client, formula, encoding="woe", bins=100).coef_.item() == pytest.approx(-1, rel=1e-9)
+
+
+def test_a_ratio_that_would_lose_most_of_its_edges_is_refused(client):
+    with pytest.raises(errors.TooFewRows, match="'price / loan' has no bins") as refusal:
+        client.woe("loans", "price / loan", "bad")
+    assert "upside down" in refusal.value.hint
+
+
+@pytest.mark.parametrize(("column", "levels"), [("home", "'house' and 'trailer'"), ("rank", "'2' and '3'")])
+def test_levels_share_a_coefficient_only_if_the_analyst_allows_it(client, column, levels):
+    said = f"{levels} of '{column}' cannot be kept apart"
+    for model, label in (LogisticRegression, "bad"), (Ridge, "risk"), (PCA, None):
+        with pytest.raises(errors.TooFewRows, match=said) as refusal:
+            model(encoding="onehot", client=client).fit("loans", label, [column], where=LONG)
+        assert "merge_levels=True" in refusal.value.hint
+    with pytest.warns(UserWarning, match=said):
+        assert logit(client, column, LONG, encoding="onehot", merge_levels=True).coef_.size == 1
+    assert logit(client, column, encoding="onehot").coef_.size == 2
+    with pytest.warns(UserWarning, match=said):
+        client.woe("loans", column, "bad", where=LONG)
+    with pytest.warns(UserWarning, match=said):
+        client.means("loans", "risk", by=column, where=LONG)
+
+
+@pytest.mark.parametrize("weight", [None, "weight"])
+def test_no_band_is_blurred_by_more_than_eleven_rows(client, weight):
+    misses = []
+    for score in "score0", "score1", "score2":
+        bands = client.validate("loans", score, "bad", bins=50, sample_weight=weight).calibration
+        exact = [(own.sum(), LOANS.bad[own].sum()) for own in members(LOANS[score], bands)]
+        misses.extend(bands[["count", "events"]].to_numpy() / (2 if weight else 1) - exact)
+    assert len(misses) > 60 and np.abs(misses).max() <= 11 and np.std(misses, axis=0).min() > 1.5
+
+
+@pytest.mark.parametrize(("columns", "by"), [(["bonus", "risk"], "job"), (["late"], "job"), (["late"], "grade")])
+def test_a_mean_needs_no_gap_and_no_event_in_a_bin(client, columns, by):
+    assert_allclose(client.means("loans", columns, by=by)[columns], LOANS.groupby(by)[columns].mean(), rtol=1e-9)
+
+
+@pytest.mark.parametrize("column", ["ten", "fifteen", "negative", "fraction", "thirds"])
+def test_values_that_differ_in_their_last_digits_have_bins_of_their_own(client, column):
+    assert_allclose(client.woe("loans", column, "bad").table.event_rate, LOANS.groupby(column).bad.mean(), rtol=1e-12)
+    assert_array_equal(client.histogram("loans", column)["count"], LOANS.groupby(column).size())
+
+
+def test_the_search_for_bins_says_where_it_ends(client):
+    with pytest.warns(UserWarning, match="'huge' are beyond 1e15"):
+        client.histogram("loans", "huge")
+
+
+def test_a_condition_makes_no_non_event_of_a_row_without_an_outcome(client):
+    bad, model = 'status == "bad"', LogisticRegression(penalty=None, client=client)
+    assert_matches_statsmodels(model.fit("loans", bad, ["risk"], where=LONG), LOANS[LOANS.term == "long"])
+    for call in (
+        lambda: model.validate("loans", bad),
+        lambda: client.woe("loans", "risk", bad),
+        lambda: larkspur.cross_validate(model, "loans", 'status != "good"', ["risk"]),
+        lambda: Ridge(client=client).fit("loans", bad, ["risk"]),
+        lambda: model.fit("loans", bad, ["risk"]),
+    ):
+        with pytest.raises(errors.ScriptError, match="status has missing values") as refusal:
+            call()
+    assert f"notna(status) and ({bad})" in refusal.value.hint
+    model.fit("loans", f"notna(status) and ({bad})", ["risk"])
+    assert_matches_statsmodels(model, LOANS.assign(bad=LOANS.status == "bad"))
