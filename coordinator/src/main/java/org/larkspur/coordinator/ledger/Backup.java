@@ -94,6 +94,7 @@ public final class Backup {
             FileUtils.deleteFully(draft.root());
             Durable.createFolder(draft.snapshot());
             Summary summary = backup.copyTo(draft.database(), draft.root());
+            HistoryLoss.record(draft.database());
             long term = Math.max(
                     LedgerDatabase.lastEntryIn(draft.database()).getTerm(),
                     markOf(config).map(Position::raftTerm).orElse(0L));

@@ -52,6 +52,7 @@ final class Salvage {
         if (!leadsToTheMark.test(last)) {
             if (!copyRows(from, to.database(), leadsToTheMark)) {
                 applySoundEntries(segments, to.database());
+                HistoryLoss.record(to.database());
                 return false;
             }
             last = LedgerDatabase.lastEntryIn(to.database());

@@ -121,6 +121,10 @@ final class StartupCheck {
                                 .formatted(config.stateDir(), consent));
                     }
                     LOG.error("{} is empty. The jobs that it held are lost", config.stateDir());
+                    HistoryLoss.record(
+                            Files.exists(folder.database())
+                                    ? folder.database()
+                                    : LedgerDatabase.create(folder.database()));
                 }
             } else if (mayHaveLostEntries(stored)) {
                 throw new DamagedLedger("its log cannot be read beyond entry %d, though more was written"

@@ -1,0 +1,32 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import org.larkspur.algebra.Sha256;
+
+/**
+ * Marks a ledger that may lack its latest entries: one that was restored from a backup, or that goes on after a loss with
+ * the operator's consent. What such a ledger says of the sites may be out of date.
+ */
+public final class HistoryLoss {
+    /** Among the {@linkplain Command.Put values}. It is absent until the first loss, and each loss gives it other bytes. */
+    public static final String KEY = "federation/history-lost";
+
+    private HistoryLoss() {}
+
+    /** The mark depends only on the database, so it is the same wherever one backup is restored. */
+    static void record(Path database) throws IOException {
+        try (JobTable table = new JobTable(database)) {
+            byte[] earlier = table.valuesWithPrefix(KEY).getOrDefault(KEY, new byte[0]);
+            String loss = "%s %s %s %s".formatted(Sha256.hex(earlier), table.lastEntry(), table.term(), table.hash());
+            table.resumeFrom(
+                    table.term(),
+                    table.clock(),
+                    Map.of(KEY, Sha256.begin().digest(loss.getBytes(StandardCharsets.UTF_8))));
+            table.commit(table.lastEntry());
+            table.flush();
+        }
+    }
+}
