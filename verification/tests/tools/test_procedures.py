@@ -119,6 +119,37 @@ def test_a_descent_cannot_be_made_steep(cluster, args):
     expect.fails(call(cluster, "logistic_descent", iterations=2, **args), "SCRIPT_ERROR")
 
 
+@pytest.mark.parametrize("procedure", ["glm", "crossfit", "select"])
+@pytest.mark.parametrize("weights", [{"non_event_weight": 2, "event_weight": 1}, {"balanced": True}])
+def test_class_weights_put_no_threshold_in_a_number(cluster, procedure, weights):
+    args = {"columns": "a", "label": "income"}
+    own = {
+        "glm": {"model": f"job:{call(cluster, 'prepare', **args).job['id']}"},
+        "crossfit": {"folds": "fold(2, 7)"},
+        "select": {"direction": "forward"},
+    }
+    outcome = call(cluster, procedure, family="gaussian", link="identity", **args, **own[procedure], **weights)
+
+    expect.fails(outcome, "POLICY_DENIED")
+    assert outcome.error["refusal"]["rule"] == "CLASS_WEIGHTS"
+
+
+def test_a_link_to_a_probability_needs_labels_from_0_to_1(cluster):
+    outcome = call(cluster, "crossfit", columns="a", label="b", folds="fold(2, 7)", family="gaussian", link="logit")
+
+    assert "from 0 to 1" in outcome.error["message"]
+
+
+@pytest.mark.parametrize("measure", [None, "accuracy", "likelihood"])
+def test_a_number_is_not_validated_as_if_it_had_classes(cluster, measure):
+    args = {"columns": "a", "label": "income"}
+    if measure:
+        fit = call(cluster, "ridge", alpha=0, model=f"job:{call(cluster, 'prepare', **args).job['id']}", **args)
+        args |= {"measure": measure, "model": f"job:{fit.job['id']}"}
+
+    expect.fails(call(cluster, "validate", classes=False, **args), "SCRIPT_ERROR")
+
+
 def test_a_partners_column_joins_by_masked_exchange(cluster):
     fit = call(cluster, "ridge_cg", columns="a, bureau.score", label="bad", where=WHERE)
 

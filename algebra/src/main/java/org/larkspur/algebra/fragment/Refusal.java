@@ -118,13 +118,17 @@ public enum Refusal implements Answer {
             ErrorCode.POLICY_DENIED,
             "the weight or the offset is not one that the site's policy lists",
             "Ask the site's owner to list it under 'weights' in the policy."),
+    CLASS_WEIGHTS(
+            ErrorCode.POLICY_DENIED,
+            "a class has the weight 0, or the classes are weighed of a label that is not 0 or 1 in every row",
+            "Give each class a weight above 0, and a label with two classes. For any other weight, ask the site's owner to list its formula under 'weights' in the policy."),
     TYPED_IN(
             ErrorCode.POLICY_DENIED,
             "numbers that would meet the rows, such as coefficients or a fill, were typed in, or come from a job without this site",
             "Fit the model again with this site's rows, and let the fit learn its fills. To use fixed numbers, ask the site's owner to list their formula under 'derived' in the policy."),
     NOT_ROUND(
             ErrorCode.POLICY_DENIED,
-            "a penalty or a share that decides how rows are scored has more than one significant digit",
+            "a penalty or a share that decides how rows are scored has more than one significant digit, or a power is no multiple of 0.1",
             "Give a number such as 0.3 or 20. If it is a model's penalty, fit the model again with it."),
     NOT_OF_THE_PROCEDURE(
             ErrorCode.POLICY_DENIED,

@@ -18,6 +18,7 @@ import org.larkspur.algebra.LarkspurException;
  */
 public record Parameter(String name, boolean optional, Type type, List<String> terms) {
     private static final String RANGE = " from -?\\d+(\\.\\d+)?(e-?\\d+)? to -?\\d+(\\.\\d+)?(e-?\\d+)?";
+    private static final String WORD = " \\w+";
     private static final String WORDS = "( \\w+)++";
     private static final Pattern DECLARATION = Pattern.compile("(\\w+)(\\??): (.*)");
 
@@ -35,11 +36,16 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
         MODEL_OF(WORDS),
         PENALTY(""),
         PENALTIES(""),
+        /** What each row of one class of a label weighs. */
+        CLASS_WEIGHT_OF(WORD),
+        /** Whether rows are weighed by their class of a label. */
+        CLASS_FLAG_OF(WORD),
         /** They never reach the rows. */
         NUMBERS(""),
         FREE_NUMBERS(""),
         NUMBER(RANGE),
         ROUND_NUMBER(RANGE),
+        TENTHS(RANGE),
         INTEGER(RANGE),
         FLAG(""),
         ONE_OF(WORDS);
@@ -55,6 +61,11 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
                 case COHORT, CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT, FOLDS -> true;
                 default -> false;
             };
+        }
+
+        /** Whether a model scores rows only if its argument of this type had one significant digit. */
+        public boolean isPenalty() {
+            return this == PENALTY || this == CLASS_WEIGHT_OF;
         }
 
         @Override
@@ -87,12 +98,12 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
                 value instanceof String && !formulas(value).isEmpty();
             case FOLDS -> formulas(value).getFirst().isCallOf("fold");
             case MODEL_OF -> !Model.parse(value.toString()).parts().isEmpty();
-            case PENALTY -> value instanceof Number number && number.doubleValue() >= 0;
+            case PENALTY, CLASS_WEIGHT_OF -> value instanceof Number number && number.doubleValue() >= 0;
             case PENALTIES -> DoubleStream.of(numbers(value)).allMatch(penalty -> penalty >= 0);
             case NUMBERS, FREE_NUMBERS -> numbers(value).length > 0;
-            case NUMBER, ROUND_NUMBER -> value instanceof Number number && isInRange(number);
+            case NUMBER, ROUND_NUMBER, TENTHS -> value instanceof Number number && isInRange(number);
             case INTEGER -> value instanceof Long number && isInRange(number);
-            case FLAG -> value instanceof Boolean;
+            case FLAG, CLASS_FLAG_OF -> value instanceof Boolean;
             case ONE_OF -> value instanceof String word && terms.contains(word);
         };
         if (!fits) {

@@ -71,7 +71,7 @@ record LibraryCalls(Jobs jobs) {
             }
         }
         boolean round = Signature.of(fit.script()).orElseThrow().match(fit.args()).entrySet().stream()
-                .filter(argument -> argument.getKey().type() == Parameter.Type.PENALTY)
+                .filter(argument -> argument.getKey().type().isPenalty())
                 .allMatch(argument -> Parameter.isRound(argument.getValue()));
         return new Model(
                 Optional.of(new Model.Origin(

@@ -93,7 +93,10 @@ public final class Arguments {
             String name = parameter.name();
             switch (parameter.type()) {
                 case DATASET -> {
-                    values.put(name + "_guarded", () -> Central.truth(isGuarded(main)));
+                    values.put(
+                            name + "_guarded",
+                            () -> Central.truth(datasetsRead(matched.keySet(), names, main).stream()
+                                    .anyMatch(this::isGuarded)));
                     // Any other script could print it.
                     if (ofTheLibrary) {
                         values.put(name + "_secret", () -> Value.of(secretOf(main)));
@@ -112,7 +115,16 @@ public final class Arguments {
                 }
                 case PENALTIES, NUMBERS, FREE_NUMBERS ->
                     values.put(name, () -> Central.of(Matrix.row(Parameter.numbers(value))));
-                case COHORT, PENALTY, NUMBER, ROUND_NUMBER, INTEGER, FLAG, ONE_OF -> {}
+                case COHORT,
+                        PENALTY,
+                        CLASS_WEIGHT_OF,
+                        CLASS_FLAG_OF,
+                        NUMBER,
+                        ROUND_NUMBER,
+                        TENTHS,
+                        INTEGER,
+                        FLAG,
+                        ONE_OF -> {}
             }
         });
         return values;
@@ -126,6 +138,16 @@ public final class Arguments {
             }
             return variables;
         });
+    }
+
+    /** A formula may name the columns of any dataset, and not only of the main one. */
+    private Set<DatasetName> datasetsRead(Set<Parameter> parameters, Namespace names, DatasetName main) {
+        Set<DatasetName> read = new HashSet<>(Set.of(main));
+        parameters.stream()
+                .filter(parameter -> parameter.type().isFormula())
+                .flatMap(parameter -> variablesOf(parameter, names).stream())
+                .forEach(variable -> read.addAll(variable.recipe().datasets()));
+        return read;
     }
 
     private void bindRows(

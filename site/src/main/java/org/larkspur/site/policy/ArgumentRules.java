@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Column;
@@ -15,6 +17,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.library.Curve;
 import org.larkspur.algebra.library.Formula;
 import org.larkspur.algebra.library.Model;
@@ -55,6 +58,7 @@ final class ArgumentRules {
             Map<Parameter, Object> given = signature.match(args);
             given.forEach(rules::judge);
             rules.requireOneDesign(given);
+            rules.requireTwoClasses(given);
             rules.segments.probe().ifPresent(rules.probes::add);
         } catch (Denial denial) {
             return new Screen.Shut(denial.refusal);
@@ -83,9 +87,43 @@ final class ArgumentRules {
                 parameter.formulas(value).stream().filter(names::concerns).forEach(this::weight);
             case MODEL_OF -> model(Model.parse(value.toString()));
             case PENALTIES, ROUND_NUMBER -> Denial.unless(Parameter.isRound(value), Refusal.NOT_ROUND);
+            case TENTHS -> Denial.unless(Math.rint(10 * number(value)) / 10 == number(value), Refusal.NOT_ROUND);
+            case CLASS_WEIGHT_OF -> Denial.unless(number(value) > 0, Refusal.CLASS_WEIGHTS);
             case FREE_NUMBERS -> throw new Denial(Refusal.TYPED_IN);
-            case DATASET, PENALTY, NUMBERS, NUMBER, INTEGER, FLAG, ONE_OF -> {}
+            case DATASET, PENALTY, CLASS_FLAG_OF, NUMBERS, NUMBER, INTEGER, FLAG, ONE_OF -> {}
         }
+    }
+
+    private static double number(Object value) {
+        return ((Number) value).doubleValue();
+    }
+
+    /** The weight {@code a * (1 - y) + b * y} of any other label changes its sign at a value of the analyst's choosing. */
+    private void requireTwoClasses(Map<Parameter, Object> given) {
+        Set<String> labels = new HashSet<>();
+        given.forEach((parameter, value) -> {
+            if ((parameter.type() == Parameter.Type.CLASS_WEIGHT_OF && number(value) != 1)
+                    || (parameter.type() == Parameter.Type.CLASS_FLAG_OF && value.equals(true))) {
+                labels.add(parameter.terms().getFirst());
+            }
+        });
+        given.forEach((parameter, value) -> {
+            if (labels.contains(parameter.name())) {
+                parameter.formulas(value).stream()
+                        .filter(names::concerns)
+                        .map(names::one)
+                        .filter(label -> !Segments.hasLevels(label))
+                        .forEach(label -> requireZeroOrOne(label.recipe()));
+            }
+        });
+    }
+
+    private void requireZeroOrOne(RowExpr label) {
+        RowExpr other = label.zip(BinaryOp.MULTIPLY, label.zip(BinaryOp.SUBTRACT, RowExpr.ONE))
+                .map(UnaryOp.ABS)
+                .zip(BinaryOp.GREATER, RowExpr.constant(0));
+        Cohort rows = Cohort.allOf(Collections.min(label.datasets())).and(cohort);
+        probes.add(new Probe(new Fragment.Sums(rows, other), Long.MAX_VALUE, Refusal.CLASS_WEIGHTS));
     }
 
     private List<RowExpr> conditionsIn(Object value) {
@@ -111,12 +149,10 @@ final class ArgumentRules {
     /** The bins of c, log(c) and log(1 + c) order the rows alike, so two of their edges may part a single row. */
     private void grouping(Formula formula) {
         column(formula);
-        Formula plain = formula instanceof Formula.Call call && call.isCallOf("finite") ? call.operand(0) : formula;
-        Variable variable = names.one(plain);
+        Variable variable = names.one(unwrapped(formula));
         Denial.unless(
                 variable.isStored()
                         || variable.column().kind() == Column.Kind.BOOLEAN
-                        || isListed(plain, policy.derived())
                         || isListed(formula, policy.derived()),
                 Refusal.UNDECLARED_GROUPING);
     }
@@ -217,20 +253,50 @@ final class ArgumentRules {
         return admitted;
     }
 
+    /** The client wraps whatever may be infinite in {@code finite}, which holds no number with which to aim. */
     private boolean isListed(Formula formula, Map<String, List<String>> byDataset) {
-        RowExpr recipe = names.one(formula).recipe();
-        return recipe.datasets().stream()
+        return names.one(formula).recipe().datasets().stream()
                 .anyMatch(dataset -> byDataset.getOrDefault(dataset.name(), List.of()).stream()
-                        .anyMatch(listed -> means(dataset.name(), listed, recipe)));
+                        .anyMatch(listed -> means(dataset, Formula.parse(listed), formula)));
     }
 
     /** A listed formula may name a column that this version lacks. */
-    private boolean means(String dataset, String listed, RowExpr recipe) {
+    private boolean means(DatasetName dataset, Formula listed, Formula given) {
+        Namespace owners = namesIn(dataset.name());
         try {
-            return namesIn(dataset).one(Formula.parse(listed)).recipe().equals(recipe);
+            if (!owners.one(withoutFinite(listed))
+                    .recipe()
+                    .equals(names.one(withoutFinite(given)).recipe())) {
+                return false;
+            }
         } catch (LarkspurException _) {
             return false;
         }
+        RowExpr declared = owners.one(unwrapped(listed)).recipe();
+        RowExpr asked = names.one(unwrapped(given)).recipe();
+        if (!declared.equals(asked)) {
+            // Beneath a test or a clip, the two spellings part the rows that are infinite.
+            RowExpr bothMissing = declared.map(UnaryOp.IS_NAN).zip(BinaryOp.AND, asked.map(UnaryOp.IS_NAN));
+            RowExpr differ = declared.zip(BinaryOp.EQUAL, asked)
+                    .zip(BinaryOp.OR, bothMissing)
+                    .map(UnaryOp.NOT);
+            probes.add(new Probe(new Fragment.Sums(Cohort.allOf(dataset), differ), 0, Refusal.FEW_ROWS_DIFFER));
+        }
+        return true;
+    }
+
+    private static Formula unwrapped(Formula formula) {
+        return formula instanceof Formula.Call call && call.isCallOf("finite") ? unwrapped(call.operand(0)) : formula;
+    }
+
+    private static Formula withoutFinite(Formula formula) {
+        return unwrapped(formula) instanceof Formula.Call call
+                ? new Formula.Call(
+                        call.function(),
+                        call.operands().stream()
+                                .map(ArgumentRules::withoutFinite)
+                                .toList())
+                : unwrapped(formula);
     }
 
     private Namespace namesIn(String dataset) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -54,11 +55,11 @@ final class ProcedureShapes implements Screen {
         this.parts = parts;
         this.rarities = rarities;
         this.signature = signature;
-        this.cohort = cohort;
+        this.cohort = cohort.stream().map(ProcedureShapes::plainOf).collect(Collectors.toSet());
         this.probes = probes;
-        this.given = new HashSet<>(conditions);
+        this.given = conditions.stream().map(ProcedureShapes::plainOf).collect(Collectors.toCollection(HashSet::new));
         for (RowExpr step : RowExpr.inputsFirst(columns, node -> node.op() instanceof RowOp.Source)) {
-            given.add(step);
+            given.add(plainOf(step));
             if (step.op() instanceof RowOp.Select(int[] picked) && step.input(0).op() instanceof RowOp.Source source) {
                 storedColumns
                         .computeIfAbsent(source.dataset(), _ -> new HashSet<>())
@@ -151,8 +152,7 @@ final class ProcedureShapes implements Screen {
         if (op instanceof RowOp.Keep) {
             return inputs.getFirst();
         }
-        List<RowExpr> plainInputs = inputs.stream().map(Reading::plain).toList();
-        RowExpr plain = node.op() instanceof RowOp.Perturbed ? RowExpr.of(op, plainInputs) : node.with(plainInputs);
+        RowExpr plain = plainOf(node, inputs.stream().map(Reading::plain).toList());
         boolean admitted = switch (op) {
             case RowOp _ when given.contains(plain) -> true;
             case RowOp.Source source ->
@@ -164,6 +164,23 @@ final class ProcedureShapes implements Screen {
             default -> inputs.stream().allMatch(Reading::admitted) && (premise || isDeclared(op));
         };
         return new Reading(plain, admitted);
+    }
+
+    private static RowExpr plainOf(RowExpr recipe) {
+        Map<RowExpr, RowExpr> plain = new HashMap<>();
+        for (RowExpr node : RowExpr.inputsFirst(List.of(recipe))) {
+            plain.put(node, plainOf(node, node.inputs().stream().map(plain::get).toList()));
+        }
+        return plain.get(recipe);
+    }
+
+    /** A plan leaves out the selection of a dataset's only column. */
+    private static RowExpr plainOf(RowExpr node, List<RowExpr> inputs) {
+        return switch (node.op()) {
+            case RowOp.Perturbed perturbed -> RowExpr.of(perturbed.op(), inputs);
+            case RowOp.Select _ when node.cols() == 1 && node.input(0).cols() == 1 -> inputs.getFirst();
+            default -> node.with(inputs);
+        };
     }
 
     private boolean areGiven(RowOp.Source source, IntStream columns) {

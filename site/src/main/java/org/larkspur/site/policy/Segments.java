@@ -115,7 +115,7 @@ final class Segments {
                 sourceOf(tested.recipe()).dataset(), tested.column().name());
     }
 
-    private static boolean hasLevels(Variable tested) {
+    static boolean hasLevels(Variable tested) {
         return tested.column().kind() == Column.Kind.TEXT || tested.column().kind() == Column.Kind.BOOLEAN;
     }
 

@@ -15,17 +15,20 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.library.Procedures;
+import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
@@ -42,16 +45,28 @@ class ArgumentRulesTest {
             #@ model?: model of glm
             #@ grid?: penalties
             #@ fill?: free numbers
+            #@ label?: column
+            #@ balanced?: class flag of label
+            #@ event_weight?: class weight of label
+            #@ power?: tenths from 0 to 3
             #@ link?: one of logit probit
             """;
     private static final DatasetName LOANS = new DatasetName("loans");
+    private static final DatasetName PRODUCTS = new DatasetName("products");
     private static final Schema SCHEMA = new Schema(List.of(
             Column.number("income"),
             Column.number("debt"),
             Column.number("age"),
             new Column("term", Column.Kind.TEXT, List.of("long", "short"))));
-    private static final List<Holding> HELD =
-            List.of(new Holding(new SiteId("north"), LOANS, SCHEMA, 1000, 0, new KeyDigest(1, 2)));
+    private static final List<Holding> HELD = List.of(
+            new Holding(new SiteId("north"), LOANS, SCHEMA, 1000, 0, new KeyDigest(1, 2)),
+            new Holding(
+                    new SiteId("north"),
+                    PRODUCTS,
+                    new Schema(List.of(Column.number("months"))),
+                    1000,
+                    0,
+                    new KeyDigest(1, 2)));
     private static final RowExpr X = RowExpr.source(LOANS, 4);
 
     @TempDir
@@ -88,6 +103,8 @@ class ArgumentRulesTest {
             by      ~ debt / age                                  ~ UNDECLARED_GROUPING
             by      ~ debt > 5                                    ~ UNDECLARED_COLUMN
             weight  ~ debt                                        ~
+            weight  ~ finite(log(age))                            ~
+            weight  ~ finite(log(debt))                           ~ UNDECLARED_WEIGHT
             weight  ~ income                                      ~ UNDECLARED_WEIGHT
             model   ~ job:a round at north south; model 1x1 2     ~
             model   ~ job:a round at south; model 1x1 2           ~ TYPED_IN
@@ -101,6 +118,57 @@ class ArgumentRulesTest {
             """)
     void anArgumentIsJudgedByItsType(String name, String value, Refusal refusal) throws IOException {
         assertThat(screen("own.dml", SCRIPT, Map.of(name, value)).objection()).isEqualTo(Optional.ofNullable(refusal));
+    }
+
+    @Test
+    void classesAreWeighedOnlyIfTheLabelIsZeroOrOne() throws IOException {
+        Map<DatasetName, Matrix> rows =
+                Map.of(LOANS, new Matrix(2, 4, new double[] {17_514.67, 0, 30, 1, 1, 1, 40, 2}));
+        for (String procedure : List.of("crossfit", "select")) {
+            for (Map.Entry<String, Object> how : Map.<String, Object>of(
+                            "balanced", true, "event_weight", 17_500L, "non_event_weight", 0.5)
+                    .entrySet()) {
+                for (String label : List.of("income", "debt")) {
+                    Map<String, Object> args = Map.of(
+                            "columns", "age", "folds", "fold(2, 7)", "label", label, how.getKey(), how.getValue());
+                    assertThat(screen("library", Procedures.TEXTS.get(procedure), args)
+                                    .probes())
+                            .filteredOn(probe ->
+                                    probe.otherwise() == Refusal.CLASS_WEIGHTS && probe.least() == Long.MAX_VALUE)
+                            .map(probe -> ((Cells) PlainEvaluator.evaluate(probe.sums(), rows))
+                                    .values()
+                                    .get(0, 0))
+                            .containsExactly(label.equals("income") ? 1.0 : 0.0);
+                }
+            }
+        }
+        assertThat(screen("own.dml", SCRIPT, Map.of("label", "income", "balanced", false, "event_weight", 1L))
+                        .probes())
+                .isEmpty();
+    }
+
+    @Test
+    void noTypedNumberSelectsAClassOrMovesAPowerByAHair() throws IOException {
+        assertThat(screen("own.dml", SCRIPT, Map.of("label", "term", "event_weight", 0L))
+                        .objection())
+                .contains(Refusal.CLASS_WEIGHTS);
+        assertThat(screen("own.dml", SCRIPT, Map.of("power", 1.51)).objection()).contains(Refusal.NOT_ROUND);
+        assertThat(screen("own.dml", SCRIPT, Map.of("power", 1.7, "label", "term", "event_weight", 0.37))
+                        .objection())
+                .isEmpty();
+    }
+
+    @Test
+    void aSegmentMayBeOfADatasetsOnlyColumn() throws IOException {
+        Screen screen = screen("own.dml", SCRIPT, Map.of("where", "products.months < 36", "columns", "debt"));
+        RowExpr months = RowExpr.source(PRODUCTS, 1);
+
+        for (RowExpr spelling : List.of(months, months.select(0))) {
+            assertThat(screen.objectionTo(new Fragment.Sums(below(spelling, 36), X.select(1)), Set.of()))
+                    .isEmpty();
+            assertThat(screen.objectionTo(new Fragment.Sums(below(spelling, 37), X.select(1)), Set.of()))
+                    .isPresent();
+        }
     }
 
     @Test
@@ -160,8 +228,8 @@ class ArgumentRulesTest {
         Files.writeString(folder.resolve("own.dml"), SCRIPT);
         Path file = Files.writeString(folder.resolve("policy.json"), """
                 {"threshold": 50, "analysts": ["*"], "datasets": ["*"], "scripts": ["%s"], "masked_joins_with": ["*"],
-                 "segments": {"loans": {"term": [], "age": [30]}}, "fold_seeds": [7],
-                 "derived": {"loans": ["gone * 2", "min(debt / income, 5)"]}, "weights": {"loans": ["debt"]}}
+                 "segments": {"loans": {"term": [], "age": [30]}, "products": {"months": [36]}}, "fold_seeds": [7],
+                 "derived": {"loans": ["gone * 2", "min(debt / income, 5)"]}, "weights": {"loans": ["debt", "log(age)"]}}
                 """.formatted(entry));
         Map<String, Object> all = new HashMap<>(args);
         all.put("data", "loans");
