@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +45,9 @@ public final class Planner {
     private final Replanner.Memory memory;
     private final Map<Forcing, Forecast> foreseen = new HashMap<>();
     /** What stands in the job's account for the rewrites of each run, from the last exact one on. */
-    private final List<Object> chargedRuns = new ArrayList<>();
+    private final List<WeakReference<Lowering>> chargedRuns = new ArrayList<>();
+    /** A job keeps each of its plans, and each revision, until it ends. */
+    private long bytesOfPlans;
 
     public Planner(Script script, Map<String, Object> args, Catalog catalog, Conditions conditions) {
         this(script, args, catalog, conditions, PlanningBudget.TIME_LIMIT);
@@ -62,7 +65,9 @@ public final class Planner {
 
     /** @throws LarkspurException for whatever can be refused before a row is read */
     public Plan plan(Forcing forcing) {
-        return PlanningBudget.within(timeLimit, () -> cheapest(forcing));
+        Plan plan = PlanningBudget.within(timeLimit, () -> cheapest(forcing));
+        PlanningBudget.hold(Plan.class, bytesOfPlans);
+        return plan;
     }
 
     public Explanation explain(Forcing forcing) {
@@ -154,16 +159,21 @@ public final class Planner {
         // A run is kept, even once it has ended, until the check that it belongs to is over. Each begins with an exact
         // run.
         if (rounding.isExact()) {
-            chargedRuns.forEach(earlier -> PlanningBudget.hold(earlier, 0));
+            for (WeakReference<Lowering> earlier : chargedRuns) {
+                Optional.ofNullable(earlier.get()).ifPresent(Lowering::forget);
+                PlanningBudget.hold(earlier, 0);
+            }
             chargedRuns.clear();
         }
-        chargedRuns.add(new Object());
+        chargedRuns.add(new WeakReference<>(lowering));
         return new PlannedRun(execution, rounding, lowering, replanner, chargedRuns.getLast());
     }
 
     /** Empty if the rehearsal shows nothing of what is to come. If it fails, the run will too, and say why. */
     Optional<Plan> planRest(Map<Lineage, Matrix> answers, Forcing forcing, Optional<Materialization> settled) {
-        return PlanningBudget.within(timeLimit, () -> cheapestRest(answers, forcing, settled));
+        Optional<Plan> rest = PlanningBudget.within(timeLimit, () -> cheapestRest(answers, forcing, settled));
+        PlanningBudget.hold(Plan.class, bytesOfPlans);
+        return rest;
     }
 
     private Optional<Plan> cheapestRest(
@@ -181,6 +191,7 @@ public final class Planner {
     }
 
     private Plan search(Forecast forecast, Forcing forcing, Optional<Materialization> settled) {
+        bytesOfPlans += forecast.bytesOfSpecimens();
         return new PlanSearch(forecast, groups, conditions, forcing).cheapest(settled);
     }
 }

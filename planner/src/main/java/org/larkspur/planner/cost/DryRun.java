@@ -2,7 +2,9 @@ package org.larkspur.planner.cost;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +13,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
+import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -34,6 +37,8 @@ public final class DryRun {
     private final BitSet settled = new BitSet();
     private final List<Aggregate> wantingOptIn = new ArrayList<>();
     private final PassTrials passes;
+    private final Set<Object> linesOfSpecimens = Collections.newSetFromMap(new IdentityHashMap<>());
+    private long bytesOfSpecimens;
     private int asks;
 
     private DryRun(SiteGroups groups, Set<Stage> stages) {
@@ -60,6 +65,7 @@ public final class DryRun {
                     legal.add(aggregate);
                     round.add(ask(aggregate));
                 });
+                PlanningBudget.hold(DryRun.class, lowering.bytesRemembered() + bytesOfSpecimens);
             }
             rounds.add(round);
             passes.add(new PassTrials.Round(legal, rehearsal.liveRows()));
@@ -77,7 +83,12 @@ public final class DryRun {
             rehearsal.loopAround(specimen.origin().inScript()).ifPresent(loop -> loops.put(specimen.origin(), loop));
         }
         return new Forecast(
-                rounds, specimens, loops, passes, rehearsal.endedEarly() ? rehearsal.linesSizedByData() : guessedSizes);
+                rounds,
+                specimens,
+                bytesOfSpecimens,
+                loops,
+                passes,
+                rehearsal.endedEarly() ? rehearsal.linesSizedByData() : guessedSizes);
     }
 
     /** The price of opting in is that of the whole script, so the rehearsal goes on past what only lacks an opt-in. */
@@ -98,6 +109,9 @@ public final class DryRun {
                 aggregate.origin(), aggregate.pieces().size(), aggregate.needs(), aggregate.allows(GramPlace.SITES));
         int index = outlines.computeIfAbsent(outline, _ -> specimens.size());
         passes.charge(aggregate, !settled.get(index));
+        if (!settled.get(index)) {
+            aggregate.bilinear().ifPresent(form -> bytesOfSpecimens += form.bytesBeyond(linesOfSpecimens));
+        }
         if (index == specimens.size()) {
             specimens.add(aggregate);
         } else if (!settled.get(index)) {

@@ -12,12 +12,14 @@ import org.larkspur.planner.physical.CallSite;
  *
  * @param rounds the aggregates that become ready together
  * @param specimens one for all of a call site's aggregates that need the same tables, and so take the same route
+ * @param bytesOfSpecimens what their coefficients take of the heap, for as long as a plan has them
  * @param loops the outermost loop around each call site that has one
  * @param guessedSizes the lines at which the data will decide a size or a loop's count
  */
 public record Forecast(
         List<List<Ask>> rounds,
         List<Aggregate> specimens,
+        long bytesOfSpecimens,
         Map<CallSite, Rehearsal.Loop> loops,
         PassTrials passes,
         List<Integer> guessedSizes) {

@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.bounds.Bound;
@@ -67,6 +69,15 @@ public final class Bilinear {
         }
         this.needs = blocks.stream().map(Block::needs).toList();
         this.contraction = new Contraction(blocks, part, sumOfSquares, leftCols, rightCols);
+    }
+
+    /** What its coefficients take of the heap, without those in the set, to which it adds its own. */
+    public long bytesBeyond(Set<Object> counted) {
+        return blocks.stream()
+                .flatMap(block -> Stream.of(block.left(), block.right()))
+                .filter(counted::add)
+                .mapToLong(LinearColumn::bytesOf)
+                .sum();
     }
 
     /** Such a term adds nothing, but zero times a missing cell is missing. Any block that it is in shows that. */

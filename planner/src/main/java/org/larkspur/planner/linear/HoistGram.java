@@ -54,6 +54,10 @@ public final class HoistGram {
         return forms.cellsRemembered();
     }
 
+    public void forget() {
+        forms.forget();
+    }
+
     public Optional<Bilinear> apply(Fragment fragment) {
         return switch (fragment) {
             case Fragment.Cross(Cohort cohort, RowExpr left, RowExpr right) ->

@@ -16,6 +16,11 @@ import org.larkspur.language.Rounding;
 record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, double offset) {
     static final LinearColumn ZERO = constant(0);
 
+    /** The record, the headers of its four arrays, and a reference to it. */
+    private static final int BYTES_OF_A_LINE = 112;
+
+    private static final int BYTES_OF_A_COEFFICIENT = Integer.BYTES + 3 * Double.BYTES;
+
     static LinearColumn constant(double value) {
         return new LinearColumn(new int[0], new double[0], new double[0], new double[0], value);
     }
@@ -31,6 +36,11 @@ record LinearColumn(int[] index, double[] coef, double[] mass, double[] shift, d
             count += line.index.length;
         }
         return count;
+    }
+
+    /** On the heap, if they share nothing with other lines. */
+    static long bytesOf(LinearColumn[] lines) {
+        return (long) BYTES_OF_A_LINE * lines.length + BYTES_OF_A_COEFFICIENT * (coefficientsOf(lines) - lines.length);
     }
 
     boolean isUnscaled() {

@@ -143,6 +143,10 @@ record LinearForm(Map<Term, LinearColumn[]> terms, int cols) {
         return count;
     }
 
+    long bytes() {
+        return terms.values().stream().mapToLong(LinearColumn::bytesOf).sum();
+    }
+
     long mostColumnsInUse() {
         return Math.min(
                 coefficients(),

@@ -27,6 +27,9 @@ final class LinearForms {
     private static final long MOST_COEFFICIENTS = 1 << 20;
     private static final long LARGEST_FORM = 4 * MOST_COEFFICIENTS;
 
+    /** 256 MiB, which holds two of the largest forms. */
+    private static final long MOST_CELLS = 8 * LARGEST_FORM;
+
     /** A usable table's columns are within 2^300, so no row's term can leave the range of doubles. */
     private static final double LARGEST_ACROSS_SITES = 0x1p700;
 
@@ -34,7 +37,9 @@ final class LinearForms {
     private final SiteGroups groups;
     private final boolean addsMatricesInTheRows;
     private final RowMemo<Optional<LinearForm>> forms = new RowMemo<>(
-            this::formOf, form -> form.map(LinearForm::coefficients).orElse(0L), LinearForms::isNonlinearFunction);
+            this::formOf,
+            form -> form.map(LinearForm::bytes).orElse(0L) / Double.BYTES,
+            LinearForms::isNonlinearFunction);
 
     /** @param addsMatricesInTheRows see {@link #areComputedMatrices} */
     LinearForms(RowMemo<RowTraits> traits, SiteGroups groups, boolean addsMatricesInTheRows) {
@@ -49,6 +54,10 @@ final class LinearForms {
 
     long cellsRemembered() {
         return forms.cells();
+    }
+
+    void forget() {
+        forms.forget();
     }
 
     /** The score inside a link needs no form, which would cost a pass over its coefficients in every iteration. */
@@ -86,7 +95,7 @@ final class LinearForms {
                     RowOp.Keep _,
                     RowOp.Recall _ -> Optional.empty();
         };
-        return form.filter(found -> isSmall(found) && (forms.hasRoom() || found.isConstant()))
+        return form.filter(found -> isSmall(found) && (forms.hasRoomFor(MOST_CELLS) || found.isConstant()))
                 .flatMap(found -> found.isConstant() ? Optional.of(found) : inRange(node, found))
                 .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
     }

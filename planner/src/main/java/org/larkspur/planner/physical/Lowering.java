@@ -118,6 +118,13 @@ public final class Lowering {
                         + hoistAcrossSites.cellsRemembered());
     }
 
+    /** Lets go of what can be worked out again with the same result, which is most of what it remembers. */
+    public void forget() {
+        traits.forget();
+        hoistGram.forget();
+        hoistAcrossSites.forget();
+    }
+
     public double understatement() {
         return rules.understatement();
     }

@@ -36,6 +36,9 @@ public final class RowMemo<T> {
     /** A node that is remembered keeps its factor alive. */
     private long cellsOfYoungFactors;
 
+    /** Of the young results that were taken over from the old ones. Those count them until they go. */
+    private long carriedCells;
+
     private long oldCells;
     private long cellsOfOldFactors;
 
@@ -44,7 +47,7 @@ public final class RowMemo<T> {
         this(rule, _ -> 0);
     }
 
-    /** @param size the cells that a result holds, for results that can be large */
+    /** @param size what a result takes of the heap, in cells of 8 bytes, for results that can be large */
     public RowMemo(BiFunction<RowExpr, List<T>, T> rule, ToLongFunction<T> size) {
         this(rule, size, _ -> false);
     }
@@ -58,7 +61,12 @@ public final class RowMemo<T> {
 
     /** Nothing is forgotten on the way up one recipe, so a rule with large results must ask before it gives one. */
     public boolean hasRoom() {
-        return youngCells < MOST_CELLS;
+        return hasRoomFor(MOST_CELLS);
+    }
+
+    /** The same, under another limit than the usual one. */
+    public boolean hasRoomFor(long mostCells) {
+        return youngCells < mostCells;
     }
 
     /** Of the results that it remembers. */
@@ -86,12 +94,7 @@ public final class RowMemo<T> {
             return known;
         }
         if (young.size() > GENERATION || Math.max(youngCells, cellsOfYoungFactors) > CELLS_OF_A_GENERATION) {
-            old = young;
-            young = new HashMap<>();
-            oldCells = youngCells;
-            cellsOfOldFactors = cellsOfYoungFactors;
-            youngCells = 0;
-            cellsOfYoungFactors = 0;
+            age();
         }
         for (RowExpr node : RowExpr.inputsFirst(List.of(root), this::needsNoVisit)) {
             List<T> inputs = new ArrayList<>(node.inputs().size());
@@ -99,6 +102,21 @@ public final class RowMemo<T> {
             learn(node, inputs);
         }
         return young.get(root);
+    }
+
+    public void forget() {
+        age();
+        age();
+    }
+
+    private void age() {
+        old = young;
+        young = new HashMap<>();
+        oldCells = youngCells + carriedCells;
+        cellsOfOldFactors = cellsOfYoungFactors;
+        youngCells = 0;
+        carriedCells = 0;
+        cellsOfYoungFactors = 0;
     }
 
     private boolean needsNoVisit(RowExpr node) {
@@ -135,6 +153,7 @@ public final class RowMemo<T> {
             result = old.get(node);
             if (result != null) {
                 young.put(node, result);
+                carriedCells += size.applyAsLong(result);
             }
         }
         return result;
