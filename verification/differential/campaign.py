@@ -15,7 +15,7 @@ from pathlib import Path
 from random import Random
 
 from ..harness.api import Api, Outcome
-from ..harness.cluster import Cluster
+from ..harness.cluster import ANY_SCRIPT, Cluster
 from ..harness.command import ROOT, CommandFailed
 from . import books
 from .descents import random_descent, random_textbook_descent
@@ -65,7 +65,7 @@ class Engine:
             books.write_datasets(data, datasets)
             command = [self.checkout / "bin" / "larkspur", "cluster"]
             try:
-                up = [*command, "up", "--dir", run, "--data", data, "--rtt-ms", "0"]
+                up = [*command, "up", "--dir", run, "--data", data, "--rtt-ms", "0", "--policy", ANY_SCRIPT]
                 up += ["--allow-masked-joins"] * any(name.startswith(books.AT_PARTNER) for name in datasets)
                 if (done := subprocess.run(up, stdin=subprocess.DEVNULL, capture_output=True, text=True)).returncode:
                     raise CommandFailed(done.stdout + done.stderr)

@@ -16,11 +16,16 @@ from .api import Api, Outcome
 from .command import larkspur
 
 ANALYSTS = 200
+ANY_SCRIPT = Path(__file__).with_name("any-script.json")
 
 
 @contextmanager
 def running_cluster(folder: Path, data: Path, **options):
-    """Options are those of `cluster up`, as in `rtt_ms=1` or `allow_masked_joins=True`."""
+    """Options are those of `cluster up`, as in `rtt_ms=1` or `allow_masked_joins=True`.
+
+    The sites admit any script, unless `policy` names another file, or is None for the command's default.
+    """
+    options = {name: value for name, value in ({"policy": ANY_SCRIPT} | options).items() if value is not None}
     flags = [part for name, value in options.items() for part in (f"--{name.replace('_', '-')}", value)]
     flags = [part for part in flags if part is not True]
     try:

@@ -17,6 +17,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.PrivateFile;
+import org.larkspur.cli.migration.RunFolderFormat;
 import org.larkspur.cli.node.RandomSecrets;
 import org.larkspur.cli.node.TokenFile;
 import org.larkspur.protocol.identity.Authority;
@@ -35,7 +36,7 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
     }
 
     public Bootstrap(DataOrigin origin, int coordinators, int analysts) {
-        this(origin, coordinators, analysts, SitePolicy.OPEN);
+        this(origin, coordinators, analysts, origin.defaultPolicy());
     }
 
     /** To masked exchange, with every site unless it names some. */
@@ -66,6 +67,7 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
             Files.copy(first.tokens(), folder.node(name).tokens());
         }
         PrivateFile.replace(folder.authority(), Files.readString(first.keys().resolve(Credentials.AUTHORITY_FILE)));
+        new RunFolderFormat(folder.root()).markCurrent();
         return new ClusterLayout(
                 origin.toString(),
                 shares,

@@ -30,6 +30,7 @@ public final class ClusterCommand extends CommandBase {
     @Command(description = "Starts a dead node on whatever its folder holds, without waiting for its peers.")
     void start(@Mixin FolderOption dir, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
+        dir.cluster().migrate(err());
         out().println(dir.cluster().start(node) ? "Started " + node + "." : node + " is running already.");
     }
 
@@ -54,6 +55,7 @@ public final class ClusterCommand extends CommandBase {
             throws IOException, InterruptedException {
         PublishVersion publication =
                 new PublishVersion(dir.folder(), dir.cluster().layout(), site);
+        dir.cluster().migrate(err());
         Published published = publication.publish(source, options);
         out().println(site + " now serves version " + published.version() + ".");
         out().println(published.summary());

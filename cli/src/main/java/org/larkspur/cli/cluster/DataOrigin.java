@@ -4,14 +4,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.larkspur.cli.DataFile;
+import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.generate.DataFolder;
 import org.larkspur.cli.generate.FileFormat;
 import org.larkspur.cli.generate.LoanBook;
+import org.larkspur.site.policy.SitePolicy;
 
 /** Where a new cluster's data comes from. As text it is the options that say so. */
 public sealed interface DataOrigin {
     /** @param scratch where files may be made */
     List<DataFile> files(Path scratch) throws IOException;
+
+    default SitePolicy defaultPolicy() {
+        return DefaultPolicy.of(this instanceof Generated);
+    }
 
     record Folder(Path data) implements DataOrigin {
         public Folder {
@@ -30,6 +36,7 @@ public sealed interface DataOrigin {
     }
 
     record Generated(long rows) implements DataOrigin {
+        static final String OPTION = "--rows ";
         private static final long SEED = 1;
 
         @Override
@@ -40,7 +47,7 @@ public sealed interface DataOrigin {
 
         @Override
         public String toString() {
-            return "--rows " + rows;
+            return OPTION + rows;
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.larkspur.cli.cluster;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Folders;
 import org.larkspur.cli.Json;
+import org.larkspur.cli.migration.RunFolderFormat;
 import org.larkspur.cli.node.JavaCommand;
 import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.cli.shaper.ControlPort;
@@ -51,6 +53,23 @@ public final class LocalCluster {
                 Exit.USAGE,
                 "there is no cluster in " + folder.root()
                         + "; start one with 'larkspur cluster up', or name another with --dir");
+    }
+
+    /** Comes before any node is started, and before any file is published. */
+    void migrate(PrintWriter notices) throws IOException {
+        RunFolderFormat format = new RunFolderFormat(folder.root());
+        if (format.isCurrent()) {
+            return;
+        }
+        try (FileChannel _ = lockAndReload()) {
+            for (String site : format.isCurrent() ? List.<String>of() : layout.sites()) {
+                RunFolder.Node node = folder.node(site);
+                boolean generated = layout.origin().startsWith(DataOrigin.Generated.OPTION)
+                        && SignsOfUse.hasOnlyItsFirstVersion(node);
+                RunFolderFormat.replaceOldDefault(node.policy(), generated, notices);
+            }
+            format.markCurrent();
+        }
     }
 
     /** Returns false if the node is running already. */

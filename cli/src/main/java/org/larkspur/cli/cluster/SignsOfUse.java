@@ -56,7 +56,20 @@ final class SignsOfUse {
 
     /** The first version has one table for each file. */
     private static boolean wasPublishedTo(RunFolder.Node node) throws IOException {
-        long tables = SiteStore.tablesPublished(node.marks().resolve("store"));
+        long tables = tablesOf(node);
         return tables > 0 && tables > SourceFiles.in(node.source()).size();
+    }
+
+    /** Only a history that is there, and can be read, shows that. */
+    static boolean hasOnlyItsFirstVersion(RunFolder.Node node) {
+        try {
+            return tablesOf(node) > 0 && !wasPublishedTo(node);
+        } catch (IOException | UncheckedIOException doubt) {
+            return false;
+        }
+    }
+
+    private static long tablesOf(RunFolder.Node node) throws IOException {
+        return SiteStore.tablesPublished(node.marks().resolve("store"));
     }
 }

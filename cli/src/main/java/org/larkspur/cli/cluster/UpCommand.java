@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.site.policy.PolicyFile;
@@ -76,7 +77,8 @@ final class UpCommand extends Subcommand {
     @Option(
             names = "--policy",
             paramLabel = "FILE",
-            description = "Every site's policy, from now on. Default: one that admits any script. See docs/library.md.")
+            description =
+                    "Every site's policy, from now on. Default: only the library may read your files, and any script may read generated rows. See docs/local-cluster.md.")
     private Optional<Path> policyFile = Optional.empty();
 
     private static final class Source {
@@ -110,6 +112,7 @@ final class UpCommand extends Subcommand {
         if (startup.exists()) {
             ClusterLayout layout = dir.cluster().layout();
             checkSameCluster(layout);
+            dir.cluster().migrate(err());
             for (String site : policy.isPresent() ? layout.sites() : List.<String>of()) {
                 (allowMaskedJoins ? Bootstrap.optingIn(policy.get()) : policy.get())
                         .write(dir.folder().node(site).policy());
@@ -122,7 +125,7 @@ final class UpCommand extends Subcommand {
                     source.origin(),
                     coordinators.orElse(1),
                     analysts.orElse(DEFAULT_ANALYSTS),
-                    policy.orElse(SitePolicy.OPEN));
+                    policy.orElse(source.origin().defaultPolicy()));
             startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
         }
         out().printf(
@@ -132,6 +135,8 @@ final class UpCommand extends Subcommand {
         if (admitsAnyScript()) {
             out().println(
                             "Its sites admit any script, so whoever has a token can read their rows. A real site admits only approved scripts.");
+        } else if (policy.isEmpty()) {
+            out().println("Its sites admit only the library and approved scripts. " + DefaultPolicy.HOW_TO_ADMIT_MORE);
         }
     }
 

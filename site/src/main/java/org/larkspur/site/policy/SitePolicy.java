@@ -59,7 +59,10 @@ public record SitePolicy(
 
     /** What the owner of a site that needs no approvals is told. */
     public static final String ANY_SCRIPT_WARNING =
-            "\"scripts\" has \"*\", which admits any script, so analysts can read this site's rows. Name \"library\" and approvals instead: see 'larkspur library' and 'larkspur approve'";
+            "\"scripts\" admits any script, so analysts can read this site's rows. Name \"library\" and approvals instead: see 'larkspur library' and 'larkspur approve'";
+
+    /** Among the scripts it stands for all, at a site with only generated rows. {@code publish} takes it out. */
+    public static final String ANY_WHILE_GENERATED = "any-while-generated";
 
     private static final String ALL = "*";
 
@@ -164,7 +167,7 @@ public record SitePolicy(
     }
 
     public boolean needsApprovals() {
-        return !scripts.contains(ALL);
+        return !scripts.contains(ALL) && !scripts.contains(ANY_WHILE_GENERATED);
     }
 
     public boolean exchangesWith(SiteId peer) {
@@ -204,18 +207,23 @@ public record SitePolicy(
                 keptVersions);
     }
 
-    /** The same terms, for a file in another folder than the one that they were read from. */
+    /** The same terms, for another site's folder than the one that they were read from. That site's rows may be real. */
     public SitePolicy movedFrom(Path file) {
         Set<String> absolute = scripts.stream()
+                .filter(entry -> !entry.equals(ANY_WHILE_GENERATED))
                 .map(entry -> entry.equals(ALL) || LibraryConsent.concerns(entry)
                         ? entry
                         : file.toAbsolutePath().resolveSibling(entry).toString())
                 .collect(Collectors.toSet());
+        return withScripts(absolute);
+    }
+
+    public SitePolicy withScripts(Set<String> admitted) {
         return new SitePolicy(
                 threshold,
                 analysts,
                 datasets,
-                absolute,
+                admitted,
                 maskedJoinsWith,
                 segments,
                 foldSeeds,

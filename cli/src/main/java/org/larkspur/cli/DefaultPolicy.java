@@ -1,0 +1,36 @@
+package org.larkspur.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.larkspur.site.policy.SitePolicy;
+
+/** The policy of a local cluster's site whose owner has given none. It never lets any script meet the owner's rows. */
+public final class DefaultPolicy {
+    public static final String HOW_TO_ADMIT_MORE =
+            "To run a script of your own, approve it with 'larkspur approve' and name the approval under \"scripts\" in a policy."
+                    + " 'cluster up --policy FILE' gives every site that policy. See docs/local-cluster.md.";
+
+    private static final String LIBRARY = "library";
+
+    private DefaultPolicy() {}
+
+    public static SitePolicy of(boolean rowsAreGenerated) {
+        return SitePolicy.OPEN.withScripts(
+                rowsAreGenerated ? Set.of(LIBRARY, SitePolicy.ANY_WHILE_GENERATED) : Set.of(LIBRARY));
+    }
+
+    /** Must come before the site is handed any file, so that no job finds the file's rows under the open policy. */
+    static void closeBeforePublishing(Path file, PrintWriter notices) throws IOException {
+        SitePolicy policy = SitePolicy.read(file);
+        Set<String> scripts = new HashSet<>(policy.scripts());
+        if (scripts.remove(SitePolicy.ANY_WHILE_GENERATED)) {
+            policy.withScripts(scripts).write(file);
+            notices.printf(
+                    "Took \"%s\" out of %s, since the site is now given your own files. %s%n",
+                    SitePolicy.ANY_WHILE_GENERATED, file, HOW_TO_ADMIT_MORE);
+        }
+    }
+}

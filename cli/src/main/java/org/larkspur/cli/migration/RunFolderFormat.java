@@ -1,0 +1,41 @@
+package org.larkspur.cli.migration;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.larkspur.cli.DefaultPolicy;
+import org.larkspur.cli.PrivateFile;
+import org.larkspur.site.policy.SitePolicy;
+
+/**
+ * In format 1, which has no file to say so, a site that was given no policy got one with {@code "scripts": ["*"]}. In format 2
+ * a {@code "*"} there is always the owner's own word.
+ */
+public record RunFolderFormat(Path folder) {
+    public boolean isCurrent() {
+        return Files.exists(file());
+    }
+
+    public void markCurrent() throws IOException {
+        PrivateFile.replace(file(), "2\n");
+    }
+
+    /** An owner's policy with the very same terms cannot be told from the old default, and is replaced too. */
+    public static void replaceOldDefault(Path policyFile, boolean rowsAreGenerated, PrintWriter notices)
+            throws IOException {
+        SitePolicy policy = SitePolicy.read(policyFile);
+        if (policy.withMaskedJoins(Set.of()).equals(SitePolicy.OPEN)) {
+            policy.withScripts(DefaultPolicy.of(rowsAreGenerated).scripts()).write(policyFile);
+            if (!rowsAreGenerated) {
+                notices.printf(
+                        "%s admitted any script on your own rows. It now admits only the library.%n", policyFile);
+            }
+        }
+    }
+
+    private Path file() {
+        return folder.resolve("format");
+    }
+}
