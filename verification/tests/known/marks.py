@@ -1,17 +1,32 @@
 """How a test says that it is expected to fail."""
 
-import subprocess
-from json import JSONDecodeError
+import functools
+import re
 
 import pytest
 
-from ...harness.command import CommandFailed
 
-# What a wrong result, a refusal, a wait that runs out or a dying node can raise.
-# Anything else is a mistake in the test.
-_SYMPTOMS = (AssertionError, KeyError, JSONDecodeError, OSError, CommandFailed, subprocess.SubprocessError)
+class BugShown(AssertionError):
+    """The one failure that a known issue's test may end in."""
 
 
-def known_issue(reason: str, run=True):
-    """The reason starts with the bug's id. `--runxfail` shows the failures, and also runs what is not run otherwise."""
-    return pytest.mark.xfail(reason=reason, raises=_SYMPTOMS, run=run, strict=False)
+def known_issue(reason: str, symptom: str, run=True):
+    """The reason starts with the bug's id. The symptom is a pattern for the message of the assertion that shows the bug.
+
+    Any other failure fails the test, and so does a pass.
+    `--runxfail` shows the failures, and also runs what is not run otherwise.
+    """
+
+    def mark(test):
+        @functools.wraps(test)
+        def showing_the_bug(*args, **fixtures):
+            try:
+                test(*args, **fixtures)
+            except AssertionError as failure:
+                if re.search(symptom, str(failure)):
+                    raise BugShown(str(failure)) from failure
+                raise
+
+        return pytest.mark.xfail(reason=reason, raises=BugShown, run=run, strict=True)(showing_the_bug)
+
+    return mark

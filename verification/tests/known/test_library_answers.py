@@ -37,7 +37,10 @@ def running_defaults(cluster, **args):
     return totals.assign(total=np.cumsum(np.diff(totals.rows, prepend=0) * (first + np.array([0, *slopes]))))
 
 
-@known_issue("S12: the few rows that a segment has in a bin may have no default")
+@known_issue(
+    "S12: the few rows that a segment has in a bin may have no default",
+    symptom="labels were read",
+)
 def test_two_cohorts_do_not_tell_that_a_borrower_has_not_defaulted(cluster):
     bins = in_each_bin(running_defaults(cluster), running_defaults(cluster, where="short < 1"))
 
@@ -45,7 +48,10 @@ def test_two_cohorts_do_not_tell_that_a_borrower_has_not_defaulted(cluster):
     assert not told, f"{told} borrowers' labels were read"
 
 
-@known_issue("S12: a site does not count the rows that a version has dropped in each bin")
+@known_issue(
+    "S12: a site does not count the rows that a version has dropped in each bin",
+    symptom="incomes were read",
+)
 def test_two_versions_do_not_tell_a_borrowers_income(cluster, tmp_path):
     before = running_totals(cluster)
     LOANS[3060:].to_csv(tmp_path / "loans.csv", index_label="key")

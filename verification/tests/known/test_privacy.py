@@ -11,7 +11,10 @@ from .marks import known_issue
 COLUMNS = 'loans = read("loans"); salary = loans[, 1]; term = loans[, 2]; rank = loans[, 3]\n'
 
 
-@known_issue('S1: under the policy "*" an analyst can read whole columns')
+@known_issue(
+    'S1: under the policy "*" an analyst can read whole columns',
+    symptom="salaries were read to the cent",
+)
 def test_no_salary_can_be_read_from_column_sums(shared):
     """Each sum is a multiple of a million, plus the salary of the one borrower of north's who has a given rank."""
     script = """
@@ -26,7 +29,10 @@ def test_no_salary_can_be_read_from_column_sums(shared):
     assert sum(read) == 0, f"{sum(read)} salaries were read to the cent"
 
 
-@known_issue("S5: moving the weights of a least-squares fit gives the cells of X'X that the gate withholds")
+@known_issue(
+    "S5: moving the weights of a least-squares fit gives the cells of X'X that the gate withholds",
+    symptom="south has read a salary",
+)
 def test_a_member_cannot_read_the_row_that_two_columns_share(start, tmp_path):
     script = """
     loans = read("loans"); weights = t(colMeans(loans))
@@ -52,7 +58,10 @@ def test_a_member_cannot_read_the_row_that_two_columns_share(start, tmp_path):
     assert abs(1000 * slope - tables.SALARY[900]) > 1, "south has read a salary of north's"
 
 
-@known_issue("S5: a row on an approved script's threshold shows in the estimated error")
+@known_issue(
+    "S5: a row on an approved script's threshold shows in the estimated error",
+    symptom="south has read a salary",
+)
 def test_a_member_cannot_read_the_row_that_lies_on_a_threshold(start, tmp_path):
     """The drift is rounded in the output's units. South makes it so small a share of the total that it is stated in full."""
     script = 'loans = read("loans"); write(sum(loans[, 1] * (loans[, 2:4] %*% (seq(1, 3) / 10) > 0.6)), "sum")'
@@ -71,7 +80,10 @@ def test_a_member_cannot_read_the_row_that_lies_on_a_threshold(start, tmp_path):
     assert abs(read / tables.SALARY[7] - 1) > 0.01, "south has read a salary of north's"
 
 
-@known_issue("S5: a member can scale an approved sum of squares until underflow makes a comparison of it")
+@known_issue(
+    "S5: a member can scale an approved sum of squares until underflow makes a comparison of it",
+    symptom="south has confirmed a salary",
+)
 def test_a_member_cannot_make_a_threshold_of_an_underflow(start, tmp_path):
     """Under south's divisor a square rounds to the least double if its salary is over the threshold, and otherwise to zero."""
     script = 'loans = read("loans"); write(sum((loans[, 1] / mean(loans[, 2])) ^ 2), "sum")'
