@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from ...harness.cluster import ANY_SCRIPT, Cluster, running_cluster
+from ...harness.cluster import ANY_SCRIPT, Cluster, eventually, running_cluster
 from ...harness.command import larkspur
 from ...harness.data import write_split
 
@@ -37,7 +37,7 @@ def as_format_1(cluster):
 def test_own_files_admit_the_library_and_what_their_owner_adds(tmp_path, data):
     with running_cluster(tmp_path / "run", data, rtt_ms=0, policy=None) as cluster:
         assert not admits_own_script(cluster)
-        assert cluster.run("library:count", {"data": "book", "columns": "*"}).completed
+        assert cluster.run("library:count", {"data": "book", "columns": "c1"}).completed
 
         (tmp_path / "own.dml").write_text(OWN_SCRIPT)
         larkspur("approve", "--dir", cluster.folder, tmp_path / "own.dml", "X=book", "--out", tmp_path / "own.json")
@@ -67,14 +67,16 @@ def test_a_site_with_generated_rows_is_closed_by_either_way_of_publishing(tmp_pa
         assert admits_own_script(cluster, "loans")
 
         cluster.command("publish", "lender-01", data / "north")
-        larkspur("publish", cluster.folder / "nodes" / "lender-02" / "config.json", data / "south")
-        assert not admits_own_script(cluster, sites=["lender-01"])
-        assert not admits_own_script(cluster, sites=["lender-02"])
-        assert cluster.run("library:count", {"data": "book", "columns": "*"}).completed
+        assert not admits_own_script(cluster)
+        write_split(tmp_path / "more", "other", VALUES, {"south": 500})
+        larkspur("publish", cluster.folder / "nodes" / "lender-02" / "config.json", tmp_path / "more" / "south")
+        eventually(lambda: "other" in larkspur("datasets", "--dir", cluster.folder).stdout, 60, "the announcement")
+        assert not admits_own_script(cluster, "other")
+        assert cluster.run("library:count", {"data": "book", "columns": "c1"}).completed
 
         as_format_1(cluster)
         cluster.command("up")
-        assert not admits_own_script(cluster, sites=["lender-01", "lender-02"])
+        assert not admits_own_script(cluster)
         assert admits_own_script(cluster, "loans", sites=["lender-03", "lender-04"])
     finally:
         cluster.command("down", check=False)

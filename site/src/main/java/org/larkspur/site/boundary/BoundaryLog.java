@@ -49,6 +49,7 @@ public final class BoundaryLog implements AutoCloseable {
     private final SiteId site;
     private final List<LogFolder> folders;
     private final Reconciliation reconciliation;
+    private final OldSegments oldSegments;
     private final List<LogCopy> copies = new ArrayList<>();
     private final long fileBytes;
     private final BlockingQueue<Entry> waiting = new ArrayBlockingQueue<>(MAX_WAITING + 1);
@@ -82,6 +83,7 @@ public final class BoundaryLog implements AutoCloseable {
         for (LogFolder copy : folders) {
             copies.add(new LogCopy(copy, newestSegment(), disk));
         }
+        this.oldSegments = new OldSegments(folders, reconciliation, head);
         this.hadOlderSegment = reconciliation.newestFirst().size() > 1;
         this.writer = FatalErrors.essential("boundary-log").start(this::writeUntilClosed);
     }
@@ -187,6 +189,7 @@ public final class BoundaryLog implements AutoCloseable {
     public void check(KeptSegments segments) {
         try {
             lostSegments = segments.loss();
+            oldSegments.mend(head);
         } catch (IOException e) {
             LOG.warn("The boundary log's old segments could not be checked: {}", e.toString());
         }
@@ -331,6 +334,7 @@ public final class BoundaryLog implements AutoCloseable {
         if (lost.isPresent()) {
             throw lost.get();
         }
+        oldSegments.mendIfAFolderHasChanged(head);
         rotateIfDue();
         String time = Line.time(Instant.now());
         String inGroup = Line.describeGroup(head.seq() + 1);

@@ -202,7 +202,7 @@ final class Reconciliation {
         }
     }
 
-    private boolean equalInBoth(long firstSeq) throws IOException {
+    boolean equalInBoth(long firstSeq) throws IOException {
         Path one = first.file(firstSeq);
         Path other = second.file(firstSeq);
         synchronized (SEGMENTS) {
