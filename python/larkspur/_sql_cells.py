@@ -125,7 +125,7 @@ def _accent_forms(text: str) -> set[str]:
         return {text}
     letters = []
     for letter in text:
-        base, *marks = normalize("NFD", letter)
+        base, *marks = list(normalize("NFD", letter))
         orders = [base + "".join(order) for order in permutations(marks)]
         forms = {normalize("NFC", one[:end]) + one[end:] for one in orders for end in range(len(one) + 1)}
         letters.append([form for form in forms if normalize("NFC", form) == letter])

@@ -183,7 +183,7 @@ def test_no_argument_moves_the_fill_of_a_few_gaps(client):
 
 @pytest.mark.parametrize("force", [{"gram": "scan", "rows": "keep"}, {"gram": "sites"}, {"planner": "naive"}])
 def test_that_fill_is_learned_under_any_plan(cluster, force):
-    args = {"data": "loans", "columns": "months, debt", "where": 'term == "long"'}
+    args = {"data": "loans", "columns": "months, debt", "where": 'term == "long"', "impute": "fixed"}
     forced, usual = (cluster.run("library:prepare", args, force=plan) for plan in (force, {}))
     assert forced.completed, forced.error
     assert_allclose(forced.outputs["model_encoding"], usual.outputs["model_encoding"], rtol=1e-9)
