@@ -3,6 +3,7 @@
 import json
 import re
 import urllib.request
+from contextlib import contextmanager
 from urllib.error import HTTPError
 from urllib.request import HTTPSHandler, ProxyHandler
 
@@ -10,6 +11,8 @@ import numpy as np
 import pytest
 from larkspur import errors
 from selenium.common.exceptions import JavascriptException
+from selenium.webdriver import ActionChains
+from selenium.webdriver.support.select import Select
 
 from ...harness.cluster import eventually
 from ...harness.command import larkspur as command
@@ -171,6 +174,69 @@ def test_an_operator_steers_anothers_job_in_the_console_and_by_command(page, nam
         page.find(f"button[data-path*='{job}']").click()
         assert other.wait(job)["error"]["message"] == "an operator cancelled the job"
         command("operator", "cancel", job, "--dir", named.folder)
+
+
+@contextmanager
+def offline(page):
+    page.driver.set_network_conditions(offline=True, latency=0, throughput=0)
+    try:
+        yield
+    finally:
+        page.driver.delete_network_conditions()
+
+
+def test_cancel_ends_the_job_that_was_under_the_pointer(page, named):
+    with named.analyst(3) as other:
+        first, aimed, last = (
+            other.submit(DESCENT, {"iterations": 10_000}, force={"loops": "step"}).body["id"] for _ in range(3)
+        )
+        page.visit("#/operator")
+        page.find(f"button[data-path*='{last}']")
+        ActionChains(page.driver).move_to_element(page.find(f"button[data-path*='{aimed}']")).perform()
+        other.request("DELETE", f"/v1/jobs/{first}")
+        eventually(lambda: not page.all(f"button:enabled[data-path*='{first}']"), 60, "the refresh")
+
+        ActionChains(page.driver).click().perform()
+
+        page.find(".outcome", f"analyst-003's job {aimed}: ended")
+        assert other.request("DELETE", f"/v1/jobs/{last}").body["error"]["message"] == "the job was cancelled"
+
+
+def test_a_control_that_fails_says_so_and_shows_what_holds(page, client):
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    page.visit("#/operator")
+    menu = page.find(f"select[data-path*='{job.id}']")
+    with offline(page):
+        for priority in "75":
+            Select(menu).select_by_visible_text(priority)
+            page.find(".problem", "That was not done")
+            eventually(lambda: menu.get_property("value") == "0", 60, "the menu to go back")
+
+    page.visit(f"#/jobs/{job.id}")
+    cancel = page.find(".title button", "Cancel")
+    with offline(page):
+        page.find("#trouble", "out of date")
+        cancel.click()
+        page.find(".problem", "may not have been cancelled")
+    job.cancel()
+
+
+def test_a_vectors_names_do_not_cover_its_numbers(page, client):
+    page.visit("#/jobs/" + client.run('write(colMeans(read("loans")), "means")').job_id)
+    page.find(".vector")
+
+    overflowing = "return [...document.querySelectorAll('.vector span *')].filter(e => e.scrollWidth > e.clientWidth)"
+    assert page.driver.execute_script(overflowing) == []
+
+
+def test_the_data_page_warns_within_seconds_when_no_answer_comes(page):
+    page.visit("#/data")
+    page.find(".range", "north")
+    page.driver.set_network_conditions(latency=10_000, throughput=0)
+    try:
+        page.find("#trouble", "has not answered yet")
+    finally:
+        page.driver.delete_network_conditions()
 
 
 def test_a_reload_after_a_change_of_leader_keeps_the_sign_in(page, named):

@@ -89,7 +89,13 @@ public final class Larkspur {
         if (words.indexOf("bench") == 0) {
             words.add(1, "--");
         }
-        System.exit(commandLine().execute(words.toArray(String[]::new)));
+        int status = commandLine().execute(words.toArray(String[]::new));
+        // A PrintStream throws nothing, whatever becomes of its bytes.
+        if (status == 0 && System.out.checkError()) {
+            System.err.println("larkspur: the command was carried out, but its standard output could not be written");
+            status = Exit.FAILED.code();
+        }
+        System.exit(status);
     }
 
     public static CommandLine commandLine() {

@@ -7,8 +7,12 @@ import { count, plural } from "./format.js";
 const SMALLEST_LABELLED_SHARE = 0.028;
 
 export function dataView(region) {
+  let shown;
   return async () => {
     const { datasets } = await call("/datasets");
+    // Drawing it again would close the lists of columns.
+    if (JSON.stringify(datasets) === shown) return true;
+    shown = JSON.stringify(datasets);
     fill(
       region,
       html("h1", "Data"),
@@ -16,7 +20,7 @@ export function dataView(region) {
       familiesOf(datasets).map(federationMap),
       panel("Columns", "A script counts them from 1.", datasets.map(columns)),
     );
-    return false;
+    return true;
   };
 }
 

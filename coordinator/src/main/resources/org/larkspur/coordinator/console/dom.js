@@ -41,10 +41,15 @@ export function fill(region, ...children) {
 
 function patch(shown, fresh) {
   const children = [...fresh.childNodes];
-  if (shown.childNodes.length === children.length && shown.cloneNode().isEqualNode(fresh.cloneNode())) {
-    children.forEach((child, index) => patch(shown.childNodes[index], child));
+  const old = [...shown.childNodes];
+  const fits = old.length === children.length || shown.nodeName === "TBODY";
+  if (fits && shown.cloneNode().isEqualNode(fresh.cloneNode())) {
+    old.forEach((child, index) => (index < children.length ? patch(child, children[index]) : child.remove()));
+    children.slice(old.length).forEach((child) => shown.append(child));
   } else {
+    const hadFocus = shown === document.activeElement;
     shown.replaceWith(fresh);
+    if (hadFocus) fresh.focus?.();
   }
 }
 

@@ -11,8 +11,15 @@ const LINES_AROUND_AN_ERROR = 2;
 
 export function jobView(region, id) {
   const [summary, outcome, planned, record] = [html("div"), html("div"), html("div"), html("div")];
-  region.append(summary, outcome, planned, record);
+  const problem = html("p.problem", { role: "alert", hidden: "" });
+  region.append(summary, problem, outcome, planned, record);
   let plan;
+
+  async function cancel() {
+    const failure = await call(jobPath(id), "DELETE").then(() => null, (refusal) => refusal);
+    problem.textContent = failure && `The job may not have been cancelled: ${failure.message}. Try again.`;
+    problem.hidden = !failure;
+  }
 
   return async () => {
     const job = await call(jobPath(id));
@@ -20,19 +27,20 @@ export function jobView(region, id) {
       plan = await call(`${jobPath(id)}/plan`);
       fill(planned, planPanel(plan, job), plan.choices.length > 0 && choicesPanel(plan));
     }
-    fill(summary, heading(job), !hasEnded(job) && progress(job, plan), costs(job, plan.estimate));
+    fill(summary, heading(job, cancel), !hasEnded(job) && progress(job, plan), costs(job, plan.estimate));
     fill(outcome, job.error && errorPanel(job), job.state === "COMPLETED" && resultPanel(job));
     fill(record, html("div.pair", panel("Script", "", listing(job, 1, Infinity)), provenancePanel(job)));
+    problem.hidden ||= hasEnded(job);
     return !hasEnded(job);
   };
 }
 
-function heading(job) {
-  const cancel = () => call(jobPath(job.id), "DELETE");
+function heading(job, cancel) {
   return html(
     "div.title",
     html("h1", title(job)),
     stateBadge(job),
+    job.sites?.length > 0 && html("span.note", `Only ${job.sites.join(", ")}`),
     !hasEnded(job) && html("button", { click: cancel }, "Cancel"),
   );
 }

@@ -10,6 +10,7 @@ import { operatorView } from "./operator.js";
 import { sitesView } from "./sites.js";
 
 const REFRESH_MILLIS = 1000;
+const PATIENCE_MILLIS = 3000;
 const SECTIONS = new Map(Object.entries({ sites: sitesView, data: dataView, operator: operatorView }));
 
 const main = document.querySelector("main");
@@ -24,21 +25,24 @@ async function show() {
   const [, section = "jobs", id] = location.hash.split("/");
   nav.querySelectorAll("a").forEach((link) => (link.ariaCurrent = link.hash === `#/${section}` ? "page" : null));
   const view = SECTIONS.get(section) ?? (id ? jobView : jobsView);
-  offerAllJobs();
   const region = html("div");
   main.replaceChildren(region);
+  offerAllJobs(region);
   const refresh = view(region, id);
   while (region.isConnected && (document.hidden || (await attempt(refresh, region)))) {
     await new Promise((resume) => setTimeout(resume, REFRESH_MILLIS));
   }
 }
 
-async function offerAllJobs() {
-  const refused = await call("/operator/jobs?limit=0").then(() => false, () => true);
-  nav.querySelector('[href="#/operator"]').hidden = refused;
+async function offerAllJobs(region) {
+  const failure = await call("/operator/jobs?limit=0").then(() => null, (refusal) => refusal);
+  if (failure?.code !== "UNAVAILABLE") nav.querySelector('[href="#/operator"]').hidden = failure !== null;
+  else if (region.isConnected) setTimeout(offerAllJobs, REFRESH_MILLIS, region);
 }
 
 async function attempt(refresh, region) {
+  const silence = new Refusal("SLOW", "the coordinator has not answered yet");
+  const warning = setTimeout(() => region.isConnected && recover(silence, region), PATIENCE_MILLIS);
   try {
     const again = await refresh();
     trouble.hidden = true;
@@ -46,6 +50,8 @@ async function attempt(refresh, region) {
   } catch (failure) {
     if (!(failure instanceof Refusal)) console.error(failure);
     return region.isConnected && recover(failure, region);
+  } finally {
+    clearTimeout(warning);
   }
 }
 
@@ -56,6 +62,9 @@ function recover(failure, region) {
       return false;
     case "NOT_FOUND":
       region.replaceChildren(html("p.empty", "You have no such job."));
+      return false;
+    case "FORBIDDEN":
+      region.replaceChildren(html("p.empty", `You may not see this: ${failure.message}.`));
       return false;
     default:
       trouble.textContent = `What you see may be out of date: ${failure.message}. Trying again.`;

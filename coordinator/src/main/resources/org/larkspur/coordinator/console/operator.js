@@ -1,55 +1,97 @@
 // Everyone's unfinished jobs, for an operator.
 
 import { call, jobPath } from "./api.js";
-import { fill, html, panel, table } from "./dom.js";
+import { badge, fill, html, panel, table } from "./dom.js";
 import { memory, moment } from "./format.js";
 import { stateBadge } from "./progress.js";
 
 const LISTED = 200;
 const PRIORITIES = Array.from({ length: 19 }, (_, index) => 9 - index);
+const HEADINGS = ["Job", "Analyst", "State", ">Memory", ">Submitted", "Priority", ""];
 
 export function operatorView(region) {
-  let problem = null;
+  const [lede, jobList, analystList] = [html("p.lede"), html("div"), html("div")];
+  const outcome = html("p.outcome", { role: "alert" });
+  region.append(html("h1", "All jobs"), lede, jobList, analystList, outcome);
+  let jobsShown = [];
+  let analystsShown = [];
 
-  // A refresh keeps a row's listeners, so each control reads its path from its own attribute.
-  async function act({ target }, method, body) {
-    const failure = await call(`/operator${target.dataset.path}`, method, body).then(() => null, (refusal) => refusal);
-    problem = failure && `That was not done: ${failure.message}.`;
+  // A refresh keeps a row's listeners, so each control reads its path and its subject from its own attributes.
+  async function act(control, method, body, done) {
+    const { path, subject } = control.dataset;
+    try {
+      report(`${subject}: ${done(await call(`/operator${path}`, method, body))}.`, false);
+      return true;
+    } catch (failure) {
+      report(`That was not done: ${failure.message}. It was for ${subject}.`, true);
+      return false;
+    }
   }
 
-  function priorityChoice(path, current, label) {
-    const change = (event) => act(event, "PUT", { priority: Number(event.target.value) });
+  function report(text, failed) {
+    outcome.textContent = text;
+    outcome.classList.toggle("problem", failed);
+  }
+
+  async function setPriority({ target }) {
+    const priority = Number(target.value);
+    if (!(await act(target, "PUT", { priority }, () => `priority ${priority}`))) target.value = target.dataset.priority;
+  }
+
+  /** A finger does not hover, so it cannot have held the list still. */
+  function cancel({ target, pointerType }) {
+    if (pointerType === "touch" && !confirm(`Cancel ${target.dataset.subject}?`)) return;
+    act(target, "DELETE", undefined, (job) => (job.state === "COMPLETED" ? "it had completed already" : "ended"));
+  }
+
+  function priorityChoice(path, current, subject) {
+    const attributes = { "data-path": `${path}/priority`, "data-priority": current, "data-subject": subject };
     return html(
       "select",
-      { "data-path": `${path}/priority`, "data-priority": current, "aria-label": label, change },
+      { ...attributes, "aria-label": `Priority of ${subject}`, change: setPriority },
       PRIORITIES.map((priority) => html("option", priority === current ? { selected: "" } : {}, priority)),
     );
   }
 
-  const jobRow = (job) => [
-    html("code", job.id),
-    job.analyst,
-    [stateBadge(job), job.waiting_for && html("span.note", ` for ${job.waiting_for}`)],
-    memory(job.memory_bytes),
-    moment(job.accepted_at),
-    priorityChoice(jobPath(job.id), job.priority, "The job's priority"),
-    html("button", { "data-path": jobPath(job.id), click: (event) => act(event, "DELETE") }, "Cancel"),
-  ];
+  function jobRow(job) {
+    const subject = `${job.analyst}'s job ${job.id}`;
+    const controls = [
+      priorityChoice(jobPath(job.id), job.priority, subject),
+      html("button", { "data-path": jobPath(job.id), "data-subject": subject, click: cancel }, "Cancel"),
+    ];
+    controls.forEach((control) => (control.disabled = job.hasLeft));
+    const state = [stateBadge(job), job.waiting_for && html("span.note", ` for ${job.waiting_for}`)];
+    const figures = [memory(job.memory_bytes), moment(job.accepted_at)];
+    return [html("code", job.id), job.analyst, job.hasLeft ? badge("", "ended") : state, ...figures, ...controls];
+  }
 
+  /** Each job keeps its row, even if it has ended. */
+  function inPlace(jobs, withNewOnes) {
+    const rows = new Map(jobsShown.map((job) => [job.id, { ...job, hasLeft: true }]));
+    jobs.filter((job) => withNewOnes || rows.has(job.id)).forEach((job) => rows.set(job.id, job));
+    return [...rows.values()];
+  }
+
+  const isInUse = (list) => list.querySelector("table:hover, table:focus-within") !== null;
+
+  // No row moves while the pointer or the focus is in its table. The analysts lie below the jobs, and would move with them.
   return async () => {
     const { jobs, priorities } = await call(`/operator/jobs?limit=${LISTED}`);
-    const analysts = new Map([...jobs.map((job) => [job.analyst, 0]), ...Object.entries(priorities)]);
-    const analystRows = [...analysts]
-      .sort()
-      .map(([name, priority]) => [name, priorityChoice(`/analysts/${name}`, priority, `Priority of ${name}`)]);
-    const headings = ["Job", "Analyst", "State", ">Memory", ">Submitted", "Priority", ""];
+    const given = new Map(Object.entries(priorities));
+    jobsShown = isInUse(region) ? inPlace(jobs, !isInUse(analystList) && jobsShown.length < 2 * LISTED) : jobs;
+    if (!isInUse(analystList)) {
+      analystsShown = [...new Set([...jobsShown.map((job) => job.analyst), ...given.keys()])].sort();
+    }
+    const analystRows = analystsShown.map((name) => [name, priorityChoice(`/analysts/${name}`, given.get(name) ?? 0, name)]);
+    lede.textContent = isInUse(region)
+      ? "Held still while you use it."
+      : jobs.length === LISTED
+        ? `The oldest ${LISTED} that have not ended.`
+        : "Those that have not ended.";
+    fill(jobList, html("section.panel.steady", jobsShown.length ? table(HEADINGS, jobsShown.map(jobRow)) : html("p.empty", "None just now.")));
     fill(
-      region,
-      html("h1", "All jobs"),
-      html("p.lede", jobs.length === LISTED ? `The oldest ${LISTED} that have not ended.` : "Those that have not ended."),
-      problem && html("p.problem", { role: "alert" }, problem),
-      html("section.panel", jobs.length ? table(headings, jobs.map(jobRow)) : html("p.empty", "None just now.")),
-      analysts.size > 0 &&
+      analystList,
+      analystRows.length > 0 &&
         panel("Analysts", "A job has its analyst's priority, unless it has its own.", table(["Analyst", "Priority"], analystRows)),
     );
     return true;

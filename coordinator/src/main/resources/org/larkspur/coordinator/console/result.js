@@ -25,7 +25,7 @@ export function resultPanel(job) {
 function output(job, name, shown) {
   const content = html("div");
   const load = async () => {
-    if (content.hasChildNodes()) return;
+    if (!details.open || content.querySelector(".download")) return;
     const path = `${jobPath(job.id)}/outputs/${encodeURIComponent(name)}`;
     content.replaceChildren(
       await call(path).then(
@@ -76,7 +76,8 @@ function corner(matrix) {
 }
 
 function download(name, { rows, cols, values }) {
-  const lines = upTo(rows).map((row) => `${values.slice(row * cols, (row + 1) * cols).join(",")}\n`);
+  const exactly = (value) => (Object.is(value, -0) ? "-0.0" : value);
+  const lines = upTo(rows).map((row) => `${values.slice(row * cols, (row + 1) * cols).map(exactly).join(",")}\n`);
   const href = URL.createObjectURL(new Blob(lines, { type: "text/csv" }));
   html("a", { href, download: `${name}.csv` }).click();
   URL.revokeObjectURL(href);
