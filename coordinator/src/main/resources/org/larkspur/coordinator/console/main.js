@@ -63,7 +63,7 @@ function recover(failure, region) {
     case "NOT_FOUND":
       region.replaceChildren(html("p.empty", "You have no such job."));
       return false;
-    case "FORBIDDEN":
+    case "POLICY_DENIED":
       region.replaceChildren(html("p.empty", `You may not see this: ${failure.message}.`));
       return false;
     default:
