@@ -126,7 +126,8 @@ public final class Authority {
         }
         try {
             revoked.verify(certificate.getPublicKey());
-            Date since = Date.from(Instant.now().minus(CLOCK_SKEW));
+            // Not this machine's time: a node turns everybody away under a list that lies in its future.
+            Date since = certificate.getNotBefore();
             // The authority is kept offline, and a list that ran out would stop every node.
             X509v2CRLBuilder list =
                     new JcaX509v2CRLBuilder(certificate, since).setNextUpdate(certificate.getNotAfter());
