@@ -51,7 +51,7 @@ final class Authenticator {
             connections.begin(analyst, connection);
             try (RequestMemory.Lease lease = memory.lease(analyst, connection::close)) {
                 http.attribute(LEASE, lease);
-                serve(route, analyst, http, lease);
+                serve(unlessRevokedMeanwhile(route), analyst, http, lease);
             } finally {
                 connections.end(analyst, connection);
             }
@@ -65,6 +65,16 @@ final class Authenticator {
             }
             route.handle(caller, http);
         });
+    }
+
+    /** A GET may wait ten minutes for a job. It changes nothing, so its reply can be withheld. */
+    private AnalystRoute unlessRevokedMeanwhile(AnalystRoute route) {
+        return (analyst, http) -> {
+            route.handle(analyst, http);
+            if (http.queryParam("wait") != null && http.method().equals(HandlerType.GET)) {
+                var _ = identify(http);
+            }
+        };
     }
 
     private static void serve(AnalystRoute route, AnalystId analyst, Context http, RequestMemory.Lease lease)

@@ -24,7 +24,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.AnalystId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +40,12 @@ final class IdTokens {
     private static final Duration BETWEEN_CALLS = Duration.ofSeconds(5);
     private static final Duration KEYS_OUTLAST_AN_OUTAGE = Duration.ofHours(1);
 
+    private static final Set<String> TYPED_BY_USERS = Set.of("email", "phone_number");
+
     private final List<Verifier> verifiers;
 
-    IdTokens(List<OpenIdProvider> providers) {
-        verifiers = providers.stream().map(Verifier::new).toList();
+    IdTokens(List<OpenIdProvider> providers, SubjectBindings subjects) {
+        verifiers = providers.stream().map(provider -> new Verifier(provider, subjects)).toList();
     }
 
     /** Tells a client where it can sign in. */
@@ -85,19 +90,21 @@ final class IdTokens {
 
     private static final class Verifier {
         private final OpenIdProvider provider;
+        private final SubjectBindings subjects;
         private IDTokenValidator validator;
         private long nextCall = System.nanoTime();
 
-        Verifier(OpenIdProvider provider) {
+        Verifier(OpenIdProvider provider, SubjectBindings subjects) {
+            this.subjects = subjects;
             this.provider = provider;
         }
 
-        /** A token that was given to another application may list Larkspur in its audience too. {@code azp} then tells. */
+        /** A token that was given to another application may list Larkspur in its audience too. {@code azp} must then tell. */
         boolean isMeantBy(JWTClaimsSet claims) {
             Object givenTo = claims.getClaim("azp");
             return provider.issuer().toString().equals(claims.getIssuer())
                     && claims.getAudience().contains(provider.clientId())
-                    && (givenTo == null || givenTo.equals(provider.clientId()));
+                    && (givenTo == null ? claims.getAudience().size() == 1 : givenTo.equals(provider.clientId()));
         }
 
         Optional<AnalystId> ownerOf(SignedJWT token) {
@@ -115,19 +122,33 @@ final class IdTokens {
         private AnalystId admitted(IDTokenClaimsSet claims) {
             String claim = provider.nameClaim();
             String name = claims.getStringClaim(claim);
-            // Some providers let their users type in any address.
-            if (name == null
-                    || String.valueOf(claims.getClaim(claim + "_verified")).equals("false")) {
-                throw Rejection.forbidden("your ID token has no verified '" + claim + "'");
+            if (name == null || !isVerified(claim, claims)) {
+                throw Rejection.forbidden("your ID token has no verified '" + claim + "'. docs/access.md tells the operator what it needs");
             }
             if (!provider.mayVouchFor(name)) {
                 throw Rejection.forbidden(name + " is signed in, but is not among this consortium's analysts");
             }
+            AnalystId analyst;
             try {
-                return new AnalystId(name);
+                analyst = new AnalystId(name);
             } catch (IllegalArgumentException e) {
                 throw Rejection.forbidden(e.getMessage());
             }
+            subjects.require(provider, name, claims.getSubject().getValue());
+            return analyst;
+        }
+
+        /** Some providers let their users type in any address. Microsoft Entra says in {@code xms_edov} whether one is proven. */
+        private boolean isVerified(String claim, IDTokenClaimsSet claims) {
+            List<Object> verdicts = (claim.equals("email")
+                            ? Stream.of("email_verified", "xms_edov")
+                            : Stream.of(claim + "_verified"))
+                    .map(claims::getClaim)
+                    .filter(Objects::nonNull)
+                    .toList();
+            return verdicts.isEmpty()
+                    ? provider.namesAreVerified() || !TYPED_BY_USERS.contains(claim)
+                    : verdicts.stream().allMatch(verdict -> Boolean.parseBoolean(verdict.toString()));
         }
 
         private synchronized IDTokenValidator validator() {

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.api;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,8 +11,10 @@ import java.util.Set;
  * @param clientId under which Larkspur is registered there
  * @param nameClaim the claim that holds the analyst's name, such as {@code email}
  * @param analysts the names for which it may vouch. One that begins with {@code *} stands for all that end alike
+ * @param namesAreVerified the operator's word that users cannot choose their addresses, for a provider whose tokens do not say
+ * @param subjects by name, the account that it belongs to, in place of the one that first signed in under it
  */
-public record OpenIdProvider(URI issuer, String clientId, String nameClaim, List<String> analysts) {
+public record OpenIdProvider(URI issuer, String clientId, String nameClaim, List<String> analysts, boolean namesAreVerified, Map<String, String> subjects) {
     private static final Set<String> THIS_MACHINE = Set.of("localhost", "127.0.0.1", "[::1]");
 
     public OpenIdProvider {
@@ -23,6 +26,7 @@ public record OpenIdProvider(URI issuer, String clientId, String nameClaim, List
             throw new IllegalArgumentException("the issuer " + issuer + " needs a client_id and a name_claim");
         }
         analysts = List.copyOf(analysts);
+        subjects = Map.copyOf(subjects);
     }
 
     boolean mayVouchFor(String name) {

@@ -192,8 +192,10 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     /** For anything else that only a leader knows. */
-    public void confirmLead() {
-        leading().leaderTerm().confirm();
+    public LeaderTerm confirmLead() {
+        LeaderTerm term = leading().leaderTerm();
+        term.confirm();
+        return term;
     }
 
     /** To be read only for a job that {@link #status} has shown to be the analyst's. */

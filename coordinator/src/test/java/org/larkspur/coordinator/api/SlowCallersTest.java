@@ -147,7 +147,7 @@ class SlowCallersTest {
         ApiLimits limits = new ApiLimits(CONNECTIONS, (long) LONG_REPLIES_THAT_FIT * LONG_REPLY.length, patience);
         Connections connections = new Connections(limits);
         Authenticator guard =
-                new Authenticator(config, new IdTokens(List.of()), connections, new RequestMemory(limits));
+                new Authenticator(config, new IdTokens(List.of(), null), connections, new RequestMemory(limits));
         server = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.concurrency.useVirtualThreads = true;

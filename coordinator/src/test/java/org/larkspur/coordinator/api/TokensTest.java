@@ -25,6 +25,9 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.larkspur.coordinator.Analyst;
+import org.larkspur.coordinator.Coordinators;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,9 +43,11 @@ class TokensTest {
     private Javalin provider;
     private String issuer;
     private IdTokens tokens;
+    private Coordinators cluster;
 
     @BeforeEach
-    void start() throws JOSEException {
+    void start(@TempDir Path folder) throws JOSEException, IOException {
+        cluster = new Coordinators(folder, 1);
         key = new ECKeyGenerator(Curve.P_256).generate();
         provider = Javalin.start(settings -> {
             settings.jetty.host = "127.0.0.1";
@@ -61,13 +66,62 @@ class TokensTest {
                                     List.of("public"))));
         });
         issuer = "http://127.0.0.1:" + provider.port();
+        configure(false, Map.of());
+    }
+
+    private void configure(boolean namesAreVerified, Map<String, String> subjects) {
+        Coordinators.Node leader = cluster.leader();
         tokens = new IdTokens(
-                List.of(new OpenIdProvider(URI.create(issuer), "larkspur", "email", List.of("*@bank.example"))));
+                List.of(new OpenIdProvider(URI.create(issuer), "larkspur", "email", List.of("*@bank.example"), namesAreVerified, subjects)),
+                new SubjectBindings(leader.ledger, leader.jobs::confirmLead));
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         provider.stop();
+        cluster.close();
+    }
+
+    @Test
+    void anAddressNeedsProofOrTheOperatorsWord() throws JOSEException {
+        assertRejected(claims().claim("email_verified", null), 403);
+        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", "true"), key))).contains(ADA);
+        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", null).claim("xms_edov", true), key))).contains(ADA);
+
+        configure(true, Map.of());
+        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", null), key))).contains(ADA);
+        for (Object denial : List.of(false, "False", 0, "", List.of())) {
+            assertRejected(claims().claim("email_verified", denial), 403);
+            assertRejected(claims().claim("xms_edov", denial), 403);
+        }
+    }
+
+    @Test
+    void aNameStaysWithItsFirstAccountUntilTheOperatorMovesIt() throws JOSEException, IOException {
+        assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
+        Coordinators.Node node = cluster.leader();
+        node.stop();
+        node.start();
+        configure(false, Map.of());
+        assertRejected(claims().subject("18"), 403);
+
+        configure(false, Map.of(ADA.name(), "18"));
+        assertRejected(claims(), 403);
+        assertThat(tokens.ownerOf(signed(claims().subject("18"), key))).contains(ADA);
+
+        configure(false, Map.of());
+        assertRejected(claims(), 403);
+    }
+
+    @Test
+    void aWaitThatOutlastsItsTokenGetsNoAnswer() throws Exception {
+        Analyst ada = cluster.leader().ada();
+        String job = ada.submit("{'script': 'hold'}");
+        CompletableFuture<Analyst.Reply> waiting = CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=4"));
+        Thread.sleep(500);
+        cluster.admit("eve");
+
+        assertThat(waiting.get().status()).isEqualTo(401);
     }
 
     @Test
@@ -98,6 +152,7 @@ class TokensTest {
                         signed(claims().notBeforeTime(Date.from(Instant.now().plusSeconds(500))), key),
                         signed(claims().issueTime(Date.from(Instant.now().plusSeconds(500))), key),
                         signed(claims().audience(List.of("mail", "larkspur")).claim("azp", "mail"), key),
+                        signed(claims().audience(List.of("mail", "larkspur")), key),
                         signed(claims().claim("azp", "mail"), key)))
                 .map(token -> tokens.ownerOf(token).isPresent())
                 .containsOnly(false);
@@ -185,6 +240,7 @@ class TokensTest {
                 .audience("larkspur")
                 .subject("17")
                 .claim("email", ADA.name())
+                .claim("email_verified", true)
                 .issueTime(Date.from(Instant.now().minusSeconds(600)))
                 .expirationTime(Date.from(Instant.now().plusSeconds(600)));
     }

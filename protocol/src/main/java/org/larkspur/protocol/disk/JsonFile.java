@@ -12,7 +12,9 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import com.fasterxml.jackson.databind.JsonNode;
 
 /** A record kept as JSON. Reading is strict, so that a misspelt or missing setting is an error and not a default. */
 public final class JsonFile {
@@ -37,10 +39,18 @@ public final class JsonFile {
         return value;
     }
 
-    /** As strict, but for the settings that have {@code defaults}. */
+    /** As strict, but for the settings that have {@code defaults}. A name such as {@code peers[].port} is one in each item of a list. */
     public static <T> T read(Path file, Class<T> type, Map<String, ?> defaults) throws IOException {
         ObjectNode settings = read(file, ObjectNode.class);
-        defaults.forEach((name, value) -> settings.putIfAbsent(name, JSON.valueToTree(value)));
+        defaults.forEach((name, value) -> {
+            String[] path = name.split("\\[]\\.", 2);
+            Iterable<JsonNode> holders = path.length == 1 ? List.of(settings) : settings.path(path[0]);
+            for (JsonNode holder : holders) {
+                if (holder instanceof ObjectNode object) {
+                    object.putIfAbsent(path[path.length - 1], JSON.valueToTree(value));
+                }
+            }
+        });
         return JSON.treeToValue(settings, type);
     }
 
