@@ -113,7 +113,7 @@ public final class SiteAdmin {
                 case HttpURLConnection.HTTP_OK -> Optional.of(published(text(call.getInputStream())));
                 case HttpURLConnection.HTTP_UNAVAILABLE -> Optional.empty();
                 case HttpURLConnection.HTTP_BAD_REQUEST -> throw new ImportException(text(call.getErrorStream()));
-                case HttpURLConnection.HTTP_GATEWAY_TIMEOUT -> throw new IOException(text(call.getErrorStream()));
+                case HttpURLConnection.HTTP_CONFLICT -> throw new IOException(text(call.getErrorStream()));
                 default -> throw new IOException(config.name() + " could not publish: " + text(call.getErrorStream()));
             };
         } finally {
@@ -130,7 +130,7 @@ public final class SiteAdmin {
         return body == null ? "" : new String(body.readAllBytes(), UTF_8);
     }
 
-    static void pause() throws InterruptedIOException {
+    private static void pause() throws InterruptedIOException {
         try {
             Thread.sleep(RETRY);
         } catch (InterruptedException e) {

@@ -23,8 +23,10 @@ import org.larkspur.site.store.SiteStore;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
 final class SiteHttp implements AutoCloseable {
-    /** Long enough for an election. */
-    private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
+    /** Only the ledger outlasts a restore of the whole machine, so a publication waits for it if a coordinator is in reach. */
+    private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(5);
+
+private static final String UNRECORDED = "\nNo coordinator has recorded this version yet, so for now only this machine knows of it.";
 
     private final SiteConfig config;
     private final OperatorPages pages;
@@ -97,18 +99,16 @@ final class SiteHttp implements AutoCloseable {
         try {
             SiteStore store = running.get().store();
             Published published = carryOut(body, store);
-            if (!awaitConfirmation(store)) {
-                return new Reply(
-                        HttpURLConnection.HTTP_GATEWAY_TIMEOUT,
-                        TEXT,
-                        "%s serves version %s, but no leading coordinator has confirmed its new datasets. Until one has, jobs on them may run without this site's rows. Publish the same folder again to find out.\n%s"
-                                .formatted(config.site(), published.version(), published.summary()));
-            }
+Optional<String> behind = store.behind();
+if (behind.isPresent()) {
+return new Reply(HttpURLConnection.HTTP_CONFLICT, TEXT, "the folder was taken in, but %s\n%s".formatted(behind.get(), published.summary()));
+}
+boolean recorded = config.coordinators().isEmpty() || store.ledger().await(published.version(), running.get().gateway().isConnected() ? TIME_TO_CONFIRM : Duration.ZERO);
             try (Pin current = store.pinCurrent()) {
                 String warnings = ExposedColumns.warnings(
                         current.snapshot(), running.get().gateway().policy());
                 return new Reply(
-                        HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary() + warnings);
+                        HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary() + warnings + (recorded ? "" : UNRECORDED));
             }
         } catch (ImportException | InvalidPathException e) {
             return new Reply(HttpURLConnection.HTTP_BAD_REQUEST, TEXT, e.getMessage());
@@ -127,16 +127,7 @@ final class SiteHttp implements AutoCloseable {
         return store.publishAndReport(Path.of(request), DroppedRows.REFUSE);
     }
 
-    private static boolean awaitConfirmation(SiteStore store) throws IOException {
-        long deadline = System.nanoTime() + TIME_TO_CONFIRM.toNanos();
-        while (store.hasUnconfirmedDatasets()) {
-            if (System.nanoTime() - deadline > 0) {
-                return false;
-            }
-            SiteAdmin.pause();
-        }
-        return true;
-    }
+
 
     private boolean isProof(String proof, String body) throws IOException {
         return MessageDigest.isEqual(

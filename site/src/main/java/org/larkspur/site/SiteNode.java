@@ -1,5 +1,6 @@
 package org.larkspur.site;
 
+import java.util.List;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -54,6 +55,9 @@ public record SiteNode(
     /** Longer than the 120 s for which a job waits for a site. */
     private static final Duration GRACE = Duration.ofMinutes(3);
 
+/** Long enough for an election. */
+private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
+
     private static final Duration SEGMENT_CHECK_PERIOD = Duration.ofSeconds(10);
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
 
@@ -67,6 +71,9 @@ public record SiteNode(
         config.makeFoldersPrivate();
         PolicyFile policy = new PolicyFile(config.policyFile(), new LibraryConsent(Optional.of(config.markDir())));
         policy.warnIfOpen();
+StoreSettings settings = storeSettings(config, policy, List.of(config.boundaryLog(), config.boundaryLogCopy()));
+// The log may share the disk, and need room to be mended.
+SiteStore.deleteDrafts(settings);
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         KeptSegments segments = config.keptSegments();
         log.check(segments);
@@ -74,7 +81,6 @@ public record SiteNode(
             log.close();
             throw log.lostSegments().get();
         }
-        StoreSettings settings = storeSettings(config, policy);
         Path confirmation = settings.archiveFolder().resolve("confirmed");
         try {
             requireKnownData(config, settings.archiveFolder(), confirmation, log);
@@ -84,6 +90,7 @@ public record SiteNode(
         }
         SiteStore store = StoreMigration.open(settings, config.sourceDir());
         Files.deleteIfExists(confirmation);
+store.ledger().requireWithin(TIME_TO_CONFIRM);
         Evaluator evaluator =
                 new Evaluator(config.affordableScanThreads(), rowMemory(config), own -> workers.join(store, own));
         Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
@@ -127,7 +134,7 @@ public record SiteNode(
             provisional.begin();
         } else if (!known || !provisional.belongsWith(log)) {
             throw new IOException(
-                    "%s has served before, but its mark_dir is lost%s. Set source_dir to the data that it last published and its schemas, and confirm that by making the folder %s, empty, in place of any that is there"
+                    "%s has served before, but its mark_dir is lost%s. Mount its disk. If that is gone, confirm it by making the folder %s, empty, in place of any that is there. The site then takes its data from state_dir. If that is gone too, first set source_dir to the data that it last published and its schemas"
                             .formatted(config.name(), known ? ", and was begun anew without its log" : "", folder));
         }
     }
@@ -144,7 +151,7 @@ public record SiteNode(
     /** Takes the first version from a program, for data too large to hold twice. A site that has one keeps it. */
     public static void stock(SiteConfig config, Map<DatasetName, RowSource> datasets) throws IOException {
         config.makeFoldersPrivate();
-        StoreSettings settings = storeSettings(config, new PolicyFile(config.policyFile()));
+        StoreSettings settings = storeSettings(config, new PolicyFile(config.policyFile()), List.of());
         StoreMigration.run(settings, config.sourceDir());
         SiteStore.open(settings, datasets).close();
     }
@@ -171,7 +178,7 @@ public record SiteNode(
         return new RowMemory(budget, RowMemory.spillFor(budget), spill, SpillDisk.of(spill, config.diskShare()));
     }
 
-    private static StoreSettings storeSettings(SiteConfig config, PolicyFile policy) throws IOException {
+    private static StoreSettings storeSettings(SiteConfig config, PolicyFile policy, List<Path> logFolders) throws IOException {
         return new StoreSettings(
                 config.site(),
                 config.stateDir().resolve("store"),
@@ -179,7 +186,7 @@ public record SiteNode(
                 new Secret(config.keyDigestSecret()),
                 new Secret(config.siteSecret()),
                 () -> policy.current().threshold(),
-                GRACE);
+GRACE, logFolders);
     }
 
     /** Why the site can answer no job, if it cannot. */
@@ -188,7 +195,7 @@ public record SiteNode(
         return gateway.diskFault()
                 .or(this::logFault)
                 .or(() -> store.intact() ? Optional.empty() : Optional.of("store damaged"))
-                .or(gateway::fault);
+                .or(() -> store.behind().map(_ -> "lacks its last publication")).or(gateway::fault);
     }
 
     private Optional<String> logFault() {

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.protocol.codec.PublicationState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +40,7 @@ record CatalogAnnouncement(
         return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals);
     }
 
-    Announcement announced(LogHead head) {
-        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals);
+    Announcement announced(LogHead head, PublicationState publication) {
+        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals, publication);
     }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.protocol.codec.PublicationState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,9 +44,9 @@ final class OutgoingMessage {
         this.releases = releases;
     }
 
-    static OutgoingMessage announcement(String to, CatalogAnnouncement announcement, LogHead head) {
+    static OutgoingMessage announcement(String to, CatalogAnnouncement announcement, PublicationState publication, LogHead head) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
-                .setAnnouncement(announcement.announced(head).encode())
+                .setAnnouncement(announcement.announced(head, publication).encode())
                 .build();
         return control(Release.control(to, "announcement", message.toByteArray()));
     }
@@ -68,7 +69,7 @@ final class OutgoingMessage {
             LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
         unannounced.ifPresent(
-                announcement -> opened.setPinned(announcement.announced(head).encode()));
+                announcement -> opened.setPinned(announcement.announced(head, PublicationState.UNSTATED).encode()));
         byte[] reply = bytesOf(
                 stamped(purpose.stamp()).setVersion(purpose.version().name()).setOpened(opened));
         return control(

@@ -1,5 +1,8 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.protocol.codec.NumberedVersion;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.protocol.codec.PublicationState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +58,7 @@ final class Session {
     private final List<LinkListener> listeners = new ArrayList<>();
     private final OlderAnnouncements<CatalogAnnouncement> older = new OlderAnnouncements<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
+private PublicationState announcedPublication = PublicationState.UNSTATED;
     private volatile boolean admitted;
 
     Session(
@@ -124,6 +128,9 @@ final class Session {
                     coordinator,
                     new LogHead(beat.getAnchor().getSeq(), beat.getAnchor().getHash()));
         }
+if (beat.hasPublished()) {
+site.checkPublication(NumberedVersion.decode(beat.getPublished()));
+}
         if (!site.mayServe()) {
             close();
             return;
@@ -138,7 +145,7 @@ final class Session {
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
         if (!beat.getRecordedVersion().isEmpty()) {
-            site.recordedByALeader(new DataVersion(beat.getRecordedVersion()));
+            site.recordedByALeader(new DataVersion(beat.getRecordedVersion()), beat.getRecordedProposal());
         }
         admitted = true;
         announce();
@@ -146,13 +153,15 @@ final class Session {
     }
 
     private synchronized void announce() {
-        CatalogAnnouncement current = announcementOf(site.current());
+        SiteStore.Current now = site.toAnnounce();
+CatalogAnnouncement current = announcementOf(now.snapshot());
         if (announced.isEmpty()) {
             LOG.info("Connected to {}", coordinator);
         }
-        if (!announced.equals(Optional.of(current))) {
+        if (!announced.equals(Optional.of(current)) || !announcedPublication.equals(now.publication())) {
+announcedPublication = now.publication();
             announced = Optional.of(current);
-            outbox.post(OutgoingMessage.announcement(coordinator, current, site.logHead()));
+            outbox.post(OutgoingMessage.announcement(coordinator, current, now.publication(), site.logHead()));
         }
     }
 

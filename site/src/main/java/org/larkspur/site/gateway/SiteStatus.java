@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.protocol.codec.NumberedVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -49,10 +50,18 @@ final class SiteStatus {
     }
 
     /** A leader sends its anchor before it says this. */
-    void recordedByALeader(DataVersion version) {
+    void recordedByALeader(DataVersion version, long proposal) {
         provisional.confirm(log);
-        store.recordedByALeader(version);
-    }
+        store.ledger().recorded(version, proposal);
+}
+
+SiteStore.Current toAnnounce() {
+return store.toAnnounce();
+}
+
+void checkPublication(NumberedVersion recorded) {
+store.compareWith(recorded);
+}
 
     LogHead logHead() {
         return log.head();
@@ -65,7 +74,7 @@ final class SiteStatus {
     /** An unfit site falls silent. Its jobs then wait, as in any outage, and fail by name if it is not repaired. */
     boolean mayServe() {
         try (var _ = evaluator.diskWatch().begin()) {
-            return !rolledBack && store.intact();
+            return !rolledBack && store.behind().isEmpty() && store.intact();
         }
     }
 

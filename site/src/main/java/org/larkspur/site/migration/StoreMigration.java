@@ -1,5 +1,6 @@
 package org.larkspur.site.migration;
 
+import org.larkspur.site.store.VersionFiles;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the steps that a store has not yet taken. A new format adds a step to the list. A step only adds files until it
- * writes its format into the list of versions and the history, and must be able to run again after a kill at any point.
+ * writes its format into the list of versions or the history, and must be able to run again after a kill at any point.
  */
 public final class StoreMigration {
     private static final Logger LOG = LoggerFactory.getLogger(StoreMigration.class);
@@ -27,7 +28,7 @@ public final class StoreMigration {
     private static final int UNSTATED = 3;
 
     private static final List<Step> STEPS =
-            List.of(new Step(5, (settings, sourceDir) -> new TablesIntoSegments(settings, sourceDir).run()));
+            List.of(new Step(5, (settings, sourceDir) -> new TablesIntoSegments(settings, sourceDir).run()), new Step(6, (settings, _) -> NumberPublications.run(settings)));
 
     private record Step(int reaches, Action action) {}
 
@@ -63,16 +64,13 @@ public final class StoreMigration {
 
     /** Does nothing to a store that is new, or up to date. */
     public static void run(StoreSettings settings, Path sourceDir) throws IOException {
-        Path list = settings.archiveFolder().resolve(VersionArchive.INDEX);
-        if (Files.notExists(list)) {
+        Path list = settings.archiveFolder().resolve(VersionFiles.LIST);
+        if (Files.notExists(list) || VersionFiles.areIn(settings)) {
             return;
         }
-        Path history = list.resolveSibling(VersionArchive.HISTORY);
+        Path history = list.resolveSibling(VersionFiles.HISTORY);
         int listed = formatOf(list);
-        if (listed > VersionArchive.FORMAT) {
-            throw new IOException("%s has format %d, and this release knows none beyond %d. Start the later release"
-                    .formatted(list, listed, VersionArchive.FORMAT));
-        }
+VersionFiles.requireKnownFormat(list, listed);
         int format = Files.notExists(history) ? listed : Math.min(listed, formatOf(history));
         for (Step step : STEPS) {
             if (format < step.reaches()) {
@@ -82,7 +80,13 @@ public final class StoreMigration {
         }
     }
 
-    static int formatOf(Path file) throws IOException {
-        return JsonFile.read(file, ObjectNode.class).path("format").asInt(UNSTATED);
-    }
+/** A file that does not parse is left to the last step, which does without it or names it. */
+static int formatOf(Path file) throws IOException {
+byte[] content = Files.readAllBytes(file);
+try {
+return JsonFile.parse(content, ObjectNode.class).path("format").asInt(UNSTATED);
+} catch (IOException _) {
+return VersionFiles.FORMAT - 1;
+}
+}
 }

@@ -1,5 +1,6 @@
 package org.larkspur.site.migration;
 
+import org.larkspur.site.store.VersionFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -91,13 +92,13 @@ final class TablesIntoSegments {
         this.settings = settings;
         this.sourceDir = sourceDir;
         this.files = settings.archiveFolder().resolve("archive");
-        this.archive = new VersionArchive(settings.archiveFolder());
+        this.archive = new VersionArchive(settings);
     }
 
     /** Until the list is written, the release that wrote the store can still open it. */
     void run() throws IOException {
-        Path list = settings.archiveFolder().resolve(VersionArchive.INDEX);
-        Path history = list.resolveSibling(VersionArchive.HISTORY);
+        Path list = settings.archiveFolder().resolve(VersionFiles.LIST);
+        Path history = list.resolveSibling(VersionFiles.HISTORY);
         List<Entry> remembered = isOld(history) ? read(history, "tables", Entry::read) : List.of();
         if (isOld(list)) {
             List<Version> versions = read(list, "publications", Version::read);
@@ -106,10 +107,10 @@ final class TablesIntoSegments {
             for (Version version : versions) {
                 publications.add(new Publication(version.version(), partsOf(version.parts(), remembered)));
             }
-            JsonFile.write(list, new VersionArchive.Index(FORMAT, publications));
+            JsonFile.write(list, new NumberPublications.Index(FORMAT, publications));
         }
         if (isOld(history)) {
-            JsonFile.write(history, new VersionArchive.History(FORMAT, partsOf(remembered, List.of())));
+            JsonFile.write(history, new NumberPublications.History(FORMAT, partsOf(remembered, List.of())));
         }
         // This only makes room. The store deletes an old file that a kill leaves here.
         for (Entry entry : remembered) {

@@ -1,5 +1,9 @@
 package org.larkspur.site.store;
 
+import org.larkspur.site.source.ImportException;
+import java.util.stream.Stream;
+import org.larkspur.protocol.codec.NumberedVersion;
+import org.larkspur.protocol.codec.PublicationState;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +35,8 @@ public final class SiteStore implements AutoCloseable {
     private final StoreSettings settings;
 
     private final TableDirectory directory;
+private final VersionFiles files;
+private final MissedPublication missed;
     private final VersionArchive archive;
     private final TableImporter importer;
     private final TableRestorer restorer;
@@ -42,8 +48,11 @@ public final class SiteStore implements AutoCloseable {
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
-    private volatile Optional<DataVersion> knownToLeaders = Optional.empty();
+private final LedgerConfirmations ledger = new LedgerConfirmations();
     private boolean closed;
+
+/** What the site announces. */
+public record Current(Snapshot snapshot, PublicationState publication) {}
 
     private interface Delivery {
         List<Part> to(TableImporter importer) throws IOException;
@@ -73,13 +82,10 @@ public final class SiteStore implements AutoCloseable {
             throws IOException {
         SiteStore store = new SiteStore(settings);
         try {
-            List<Publication> recorded = store.archive.publications();
-            if (recorded.isEmpty()) {
-                store.archive.requireUnused();
-                store.publishFirst(firstVersion, unlisted);
-            } else {
-                store.recorder.recover(store.archive.verified(recorded, settings.siteSecret()), spares);
-            }
+if (!store.recover(spares)) {
+store.publishFirst(firstVersion, unlisted);
+}
+store.behind().ifPresent(LOG::error);
             return store;
         } catch (IOException | RuntimeException e) {
             store.close();
@@ -87,13 +93,44 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    public static boolean hasPublished(Path archiveFolder) {
-        return !Files.notExists(archiveFolder.resolve(VersionArchive.INDEX));
-    }
+/** @return false if the site is new, or starts anew and its state disk does not have all that it last published */
+private boolean recover(Optional<Path> spares) throws IOException {
+boolean anew = !hasPublished(settings.archiveFolder());
+List<Publication> recorded = archive.publications();
+if (recorded.isEmpty() && !anew) {
+throw archive.noSoundList();
+}
+files.seen().forEach(missed::compareWith);
+if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
+try {
+recorder.recover(recorded, spares);
+recorder.catchUp();
+recorder.tidy(true);
+return true;
+} catch (ImportException e) {
+if (!anew) {
+throw e;
+}
+LOG.warn("state_dir does not have all of the last version, so source_dir is imported");
+}
+}
+files.forget();
+files.seen().forEach(missed::compareWith);
+return false;
+}
+
+public static boolean hasPublished(Path archiveFolder) {
+return !Stream.of(VersionFiles.LIST, VersionFiles.HISTORY).map(archiveFolder::resolve).allMatch(Files::notExists);
+}
+
+/** Frees the room that an import took when the site was killed. */
+public static void deleteDrafts(StoreSettings settings) throws IOException {
+TableDirectory.deleteDrafts(settings.folder());
+}
 
     /** How many tables a site remembers having published, without opening its store. */
     public static long tablesPublished(Path archiveFolder) throws IOException {
-        Path history = archiveFolder.resolve(VersionArchive.HISTORY);
+        Path history = archiveFolder.resolve(VersionFiles.HISTORY);
         return Files.notExists(history)
                 ? 0
                 : JsonFile.read(history, ObjectNode.class).path("tables").size();
@@ -103,11 +140,13 @@ public final class SiteStore implements AutoCloseable {
         this.settings = settings;
 
         this.directory = new TableDirectory(settings.folder(), settings.keyDigestSecret());
-        this.archive = new VersionArchive(settings.archiveFolder());
+        this.files = new VersionFiles(settings);
+this.missed = new MissedPublication(files, settings.archiveFolder());
+this.archive = new VersionArchive(settings.archiveFolder(), files);
         this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
-        this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions);
+        this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -186,6 +225,9 @@ public final class SiteStore implements AutoCloseable {
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
+for (Part part : served.parts()) {
+restorer.mendSchema(part);
+}
             archive.requireSchemas(served, delivered, folder);
             List<DatasetChange> changes =
                     publish(importer -> append ? appender.append(folder, served) : importer.next(folder), drops);
@@ -205,24 +247,32 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    /** A leader says that the ledger has this version's announcement. Waits for no disk. */
-    public void recordedByALeader(DataVersion version) {
-        knownToLeaders = Optional.of(version);
-    }
+public LedgerConfirmations ledger() {
+return ledger;
+}
 
-    /**
-     * Whether a dataset was added that a leader may not know of. A job waits only for the sites that are known to hold its
-     * datasets, so it could run without this one.
-     */
-    public boolean hasUnconfirmedDatasets() {
-        disks.lock();
-        try {
-            noteConfirmation();
-            return archive.hasUnconfirmedDatasets();
-        } finally {
-            disks.unlock();
-        }
-    }
+public Current toAnnounce() {
+return ledger.describe(versions);
+}
+
+/** Takes note of a publication that the ledger has. Waits for no publisher. */
+public void compareWith(NumberedVersion recorded) {
+if (missed.compareWith(recorded)) {
+behind().ifPresent(LOG::error);
+if (disks.tryLock()) {
+try {
+catchUp();
+} finally {
+disks.unlock();
+}
+}
+}
+}
+
+/** If the site lacks rows that it has published: which, and what to do. It must then serve nothing. */
+public Optional<String> behind() {
+return missed.complaint();
+}
 
     /**
      * False once a table has been tampered with or has failed a checksum. The store must then be opened anew, which
@@ -239,8 +289,11 @@ public final class SiteStore implements AutoCloseable {
         }
         try {
             if (!closed && intact()) {
-                recorder.tidy(versions.retireUnpinned());
-                noteConfirmation();
+catchUp();
+if (behind().isEmpty()) {
+files.mend();
+recorder.tidy(versions.retireUnpinned());
+}
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);
                 restorer.scrubCopies(versions.parts(), scrubBytes);
@@ -276,21 +329,23 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            recorder.completeHistory();
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
                     .prepare(versions, delivery.to(importer), drops);
             Publication next = ready.publication();
-            if (!served.isEmpty()
-                    && !hasUnconfirmedDatasets()
-                    && next.parts().size() > served.getLast().parts().size()) {
-                archive.noteUnconfirmedDatasets();
-            }
-            recorder.commit(next, Duration.ZERO, !served.isEmpty());
+if (!served.isEmpty()) {
+catchUp();
+// A site that is behind talks to no coordinator. It may only publish again what the ledger or its disks have seen.
+Set<String> seen = missed.get().map(lost -> lost.rows().keySet()).orElse(Set.of());
+ledger.propose(next.parts().stream().map(Part::dataset).filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name())).toList());
+}
+recorder.commit(next);
+catchUp();
             listeners.forEach(Runnable::run);
             return ready.changes();
         } finally {
             try {
                 if (!closed) {
+ledger.endProposal();
                     recorder.tidy(true);
                 }
             } finally {
@@ -299,14 +354,9 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private void noteConfirmation() {
-        try {
-            if (archive.hasUnconfirmedDatasets()
-                    && knownToLeaders.equals(Optional.of(current().version()))) {
-                archive.confirmDatasets();
-            }
-        } catch (IOException e) {
-            LOG.warn("Could not yet note that a leader knows the site's datasets: {}", e.toString());
-        }
-    }
+private void catchUp() {
+if (!closed && recorder.catchUp()) {
+ledger.announce();
+}
+}
 }

@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.IntSupplier;
@@ -12,6 +13,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param archiveFolder off the state disk
  * @param threshold the policy's, as it stands
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
+ * @param logFolders those of the boundary log, where the number of the last publication is noted too
  */
 public record StoreSettings(
         SiteId site,
@@ -20,4 +22,9 @@ public record StoreSettings(
         Secret keyDigestSecret,
         Secret siteSecret,
         IntSupplier threshold,
-        Duration grace) {}
+        Duration grace, List<Path> logFolders) {
+/** For a store that has no boundary log beside it. */
+public StoreSettings(SiteId site, Path folder, Path archiveFolder, Secret keyDigestSecret, Secret siteSecret, IntSupplier threshold, Duration grace) {
+this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of());
+}
+}

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.larkspur.protocol.disk.Durable;
 
 /**
- * The store's part of the state disk: a file for each segment, and each table's list of them, all named after their content. Nothing
+ * The store's part of the state disk: a file for each segment, and each table's list of them and schema, all named after their content. Nothing
  * here is trusted until its checksums have been read, and all of it can be rebuilt. Only one thread may delete or scrub.
  */
 final class TableDirectory implements AutoCloseable {
@@ -42,9 +42,22 @@ final class TableDirectory implements AutoCloseable {
         this.lists = folder.resolve("lists");
         this.drafts = folder.resolve("drafts");
         this.secretMark = KeyTally.markOf(keySecret);
-        // A site that fails again and again while it starts must not fill its disk.
-        OrphanedFiles.delete(drafts, Set.of());
-    }
+deleteDrafts(folder);
+}
+
+/** A site that fails again and again while it starts must not fill its disk. */
+static void deleteDrafts(Path folder) throws IOException {
+OrphanedFiles.delete(folder.resolve("drafts"), Set.of());
+}
+
+/** Among the lists, where a release that does not keep it up to date deletes it. */
+static Path recordIn(Path folder) {
+return folder.resolve("lists").resolve("versions.json");
+}
+
+Path schema(String name) {
+return lists.resolve(name + ".schema");
+}
 
     /** Empty unless the segment is here, whole. */
     Optional<TableFile> find(SegmentId id) {
@@ -117,7 +130,7 @@ final class TableDirectory implements AutoCloseable {
     }
 
     /** Deletes all else, drafts included. */
-    void keepOnly(Collection<SegmentList> wanted) throws IOException {
+    void keepOnly(List<Publication.Part> parts, Collection<SegmentList> wanted) throws IOException {
         Set<SegmentId> segments = new HashSet<>();
         wanted.forEach(list -> list.segments().forEach(segment -> segments.add(segment.id())));
         for (SegmentId id : List.copyOf(mapped.keySet())) {
@@ -129,7 +142,10 @@ final class TableDirectory implements AutoCloseable {
         }
         Set<TableId> ids = wanted.stream().map(SegmentList::id).collect(Collectors.toSet());
         listed.keySet().retainAll(ids);
-        OrphanedFiles.delete(lists, ids.stream().map(this::pathOf).collect(Collectors.toSet()));
+        Set<Path> kept = new HashSet<>(Set.of(recordIn(lists.getParent())));
+ids.forEach(id -> kept.add(pathOf(id)));
+parts.forEach(part -> kept.add(schema(part.schema())));
+OrphanedFiles.delete(lists, kept);
         OrphanedFiles.delete(tables, segments.stream().map(this::pathOf).collect(Collectors.toSet()));
         OrphanedFiles.delete(drafts, Set.of());
     }

@@ -150,7 +150,7 @@ final class TableImporter {
         return tableOf(part).hasDuplicateKey();
     }
 
-    private boolean losesKeys(Part part) throws IOException {
+    private boolean losesKeys(Part part) {
         return tableOf(part).rows() > 0
                 && !tableOf(part).hasKeys()
                 && served(part.dataset())
@@ -159,11 +159,9 @@ final class TableImporter {
                         .isPresent();
     }
 
-    private Optional<Part> served(DatasetName dataset) throws IOException {
-        return archive.publications().reversed().stream()
-                .flatMap(version -> version.part(dataset).stream())
-                .findFirst();
-    }
+private Optional<Part> served(DatasetName dataset) {
+return archive.publications().reversed().stream().findFirst().flatMap(current -> current.part(dataset));
+}
 
     private SegmentedTable tableOf(Part part) {
         return directory.table(part.table());

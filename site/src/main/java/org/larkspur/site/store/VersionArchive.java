@@ -26,83 +26,44 @@ import org.larkspur.site.source.SchemaFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The store's part of the mark disk: the list of versions that jobs may still use, a copy of each of their segments, their
- * schemas and their rows' fingerprints. The list is the one authority on which version is current; rewriting it is the
- * act of publishing.
- */
+/** The store's part of the mark disk: for the versions that jobs may still use, a copy of each segment, their schemas and their rows' fingerprints. */
 public final class VersionArchive {
-    private static final Logger LOG = LoggerFactory.getLogger(VersionArchive.class);
-
-    /** Of the whole store. The list and the history each state it. */
-    public static final int FORMAT = 5;
-
-    /** @param publications oldest first */
-    public record Index(int format, List<Publication> publications) {}
-
-    /** @param tables the latest first */
-    public record History(int format, List<Publication.Part> tables) {}
-
-    public static final String HISTORY = "history.json";
-    public static final String INDEX = "publications.json";
-
-    /** Each costs 16 bytes a row. */
-    private static final int TABLES_REMEMBERED_PER_DATASET = 12;
-
-    private final Path index;
-    private final Path history;
-    private final Path unconfirmed;
+    private final Path folder;
     private final Path files;
+    private final VersionFiles versions;
 
-    public VersionArchive(Path folder) throws IOException {
-        this.index = folder.resolve(INDEX);
-        this.history = folder.resolve(HISTORY);
-        this.unconfirmed = folder.resolve("unconfirmed");
+    public VersionArchive(StoreSettings settings) throws IOException {
+        this(settings.archiveFolder(), new VersionFiles(settings));
+    }
+
+    VersionArchive(Path folder, VersionFiles versions) throws IOException {
+        this.folder = folder;
         this.files = Durable.createFolder(folder.toAbsolutePath().normalize().resolve("archive"));
+        this.versions = versions;
     }
 
-    List<Publication> publications() throws IOException {
-        return Files.notExists(index)
-                ? List.of()
-                : JsonFile.read(index, Index.class).publications();
+    List<Publication> publications() {
+        return versions.record().publications();
     }
 
-    /**
-     * A version's name is a checksum of its datasets and tables, and the history has a second copy of the current one. So
-     * damage to the list is mended from there, and can be told from a new secret, under which both copies still agree.
-     */
-    List<Publication> verified(List<Publication> recorded, Secret siteSecret) throws IOException {
-        Publication last = recorded.getLast();
-        Map<DatasetName, Publication.Part> latest = new HashMap<>();
-        history().forEach(part -> latest.putIfAbsent(part.dataset(), part));
-        Publication remembered = Publication.of(latest.values(), siteSecret);
-        DataVersion listed = Publication.of(last.parts(), siteSecret).version();
-        if (remembered.version().equals(last.version())
-                && (!listed.equals(last.version()) || filesHeld(remembered) > filesHeld(last))) {
-            LOG.warn("{} is damaged, and is mended from {}", index, history);
-            List<Publication> mended = new ArrayList<>(recorded);
-            mended.set(mended.size() - 1, remembered);
-            return mended;
-        } else if (listed.equals(last.version()) || listed.equals(remembered.version())) {
-            return recorded;
-        }
-        throw new IOException("%s is damaged, so the site does not know which data it last published. To go on, %s"
-                .formatted(index, howToStartAnew()));
+    /** The tables that were published lately, served or not. Only their fingerprints are kept. */
+    List<Publication.Part> history() {
+        return versions.record().tables();
     }
 
-    private long filesHeld(Publication publication) {
+    /** How many of the publication's schemas and lists of segments are here. */
+    public long filesHeld(Publication publication) {
         return publication.parts().stream()
                 .flatMap(part -> Stream.of(schema(part.schema()), list(part.table())))
                 .filter(Files::isRegularFile)
                 .count();
     }
 
-    /** The history is written after the list, so it shows a list that is missing. */
-    void requireUnused() throws IOException {
-        if (Files.notExists(index) && Files.exists(history)) {
-            throw new IOException("%s is lost, so the site does not know which data it last published. To go on, %s"
-                    .formatted(index, howToStartAnew()));
-        }
+    /** For a site that has published, and has no sound record of what. */
+    public IOException noSoundList() {
+        Path list = folder.resolve(VersionFiles.LIST);
+        return new IOException("%s is %s and has no sound copy, so the site does not know which data it last published. To go on, %s"
+                .formatted(list, Files.exists(list) ? "damaged" : "lost", howToStartAnew()));
     }
 
     public ImportException cannotRebuild(DataVersion version, ImportException cause) {
@@ -113,43 +74,7 @@ public final class VersionArchive {
 
     private String howToStartAnew() {
         return "set source_dir to all the data that it is to serve and its schemas, move %s away, and make an empty folder in its place"
-                .formatted(index.getParent());
-    }
-
-    void record(List<Publication> publications) throws IOException {
-        JsonFile.write(index, new Index(FORMAT, publications));
-    }
-
-    void noteUnconfirmedDatasets() throws IOException {
-        Durable.write(unconfirmed, new byte[0]);
-    }
-
-    boolean hasUnconfirmedDatasets() {
-        return !Files.notExists(unconfirmed);
-    }
-
-    void confirmDatasets() throws IOException {
-        Files.deleteIfExists(unconfirmed);
-    }
-
-    /** The tables that were published lately, served or not. Only their fingerprints are kept. */
-    List<Publication.Part> history() throws IOException {
-        return Files.notExists(history)
-                ? List.of()
-                : JsonFile.read(history, History.class).tables();
-    }
-
-    void remember(Publication publication) throws IOException {
-        List<Publication.Part> tables = new ArrayList<>();
-        for (Publication.Part latest : publication.parts()) {
-            tables.add(latest);
-            history().stream()
-                    .filter(old -> old.dataset().equals(latest.dataset())
-                            && !old.table().equals(latest.table()))
-                    .limit(TABLES_REMEMBERED_PER_DATASET - 1)
-                    .forEach(tables::add);
-        }
-        JsonFile.write(history, new History(FORMAT, tables));
+                .formatted(folder);
     }
 
     /** @return its name, which is a hash of its content */
@@ -175,7 +100,7 @@ public final class VersionArchive {
     private void requireSchema(Publication.Part served, Path folder) throws IOException {
         Path kept = schema(served.schema());
         if (!served.needsCopy()
-                || (Files.exists(kept) && Sha256.hex(Files.readAllBytes(kept)).equals(served.schema()))) {
+                || isSchema(kept, served.schema())) {
             return;
         }
         if (!SchemaFile.isIn(folder, served.dataset().name())) {
@@ -185,6 +110,22 @@ public final class VersionArchive {
         }
         Files.deleteIfExists(kept);
     }
+
+/** Makes whichever of a schema's two files is lost or damaged again from the other. */
+void mendSchema(String name, Path copy) throws IOException {
+boolean here = isSchema(schema(name), name);
+if (here != isSchema(copy, name)) {
+Durable.copy(here ? schema(name) : copy, here ? copy : schema(name));
+}
+}
+
+private static boolean isSchema(Path file, String name) {
+try {
+return Sha256.hex(Files.readAllBytes(file)).equals(name);
+} catch (IOException _) {
+return false;
+}
+}
 
     /** Whether the segment has a copy here, of which every block passes its checksums. */
     boolean holds(SegmentId segment) {

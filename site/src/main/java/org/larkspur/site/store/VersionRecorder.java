@@ -20,10 +20,11 @@ final class VersionRecorder {
     private final VersionArchive archive;
     private final TableRestorer restorer;
     private final Versions versions;
+private final VersionFiles files;
+private final MissedPublication missed;
     private final Snapshots snapshots;
 
     private List<SegmentList> unlisted = List.of();
-    private boolean historyLags;
     private boolean untidy;
 
     VersionRecorder(
@@ -31,12 +32,14 @@ final class VersionRecorder {
             TableDirectory directory,
             VersionArchive archive,
             TableRestorer restorer,
-            Versions versions) {
+            Versions versions, VersionFiles files, MissedPublication missed) {
         this.settings = settings;
         this.directory = directory;
         this.archive = archive;
         this.restorer = restorer;
         this.versions = versions;
+this.files = files;
+this.missed = missed;
         this.snapshots = new Snapshots(settings, directory, restorer);
     }
 
@@ -45,11 +48,7 @@ final class VersionRecorder {
         unlisted = tables;
     }
 
-    void completeHistory() throws IOException {
-        if (historyLags) {
-            archive.remember(versions.publications().getLast());
-        }
-    }
+
 
     /** Serves the recorded versions again. Only the last must come back. */
     void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
@@ -65,8 +64,7 @@ final class VersionRecorder {
             throw archive.cannotRebuild(last.version(), e);
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
-        commit(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), false);
-        tidy(true);
+        serve(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), files::update);
     }
 
     private void recoverOld(Publication old) {
@@ -82,40 +80,39 @@ final class VersionRecorder {
         }
     }
 
-    /**
-     * The history follows the list, so that it never names what was not published. The next start or publication completes it.
-     *
-     * @param serving whether another version is current. A start would serve this one, so it then stands unless it is off the list again
-     */
-    void commit(Publication next, Duration grace, boolean serving) throws IOException {
-        Snapshot snapshot = snapshots.of(next, versions);
-        List<Publication> all = new ArrayList<>(versions.publications());
-        all.removeIf(known -> known.version().equals(next.version()));
-        all.add(next);
-        archive.record(all);
-        try {
-            archive.remember(next);
-            historyLags = false;
-        } catch (IOException e) {
-            if (!serving || takesBackTheList()) {
-                throw e;
-            }
-            LOG.warn("Version {} stands, though the history lacks it for now: {}", next.version(), e.toString());
-            historyLags = true;
-        }
-        versions.makeCurrent(next, snapshot, grace);
-        LOG.info("Serving version {}", next.version());
-        snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
-    }
+/** Serves a new publication, once it is on the disks. */
+void commit(Publication next) throws IOException {
+serve(next, Duration.ZERO, files::publish);
+}
 
-    private boolean takesBackTheList() throws IOException {
-        try {
-            archive.record(versions.publications());
-            return true;
-        } catch (IOException _) {
-            return archive.publications().equals(versions.publications());
-        }
-    }
+private interface Write {
+void of(VersionRecord record) throws IOException;
+}
+
+private void serve(Publication next, Duration grace, Write write) throws IOException {
+Snapshot snapshot = snapshots.of(next, versions);
+List<Publication> all = new ArrayList<>(versions.publications());
+all.removeIf(known -> known.version().equals(next.version()));
+all.add(next);
+write.of(files.record().missing(missed.get()).serving(all, snapshot));
+versions.makeCurrent(next, snapshot, grace, files.record().latest().number());
+if (missed.complaint().isEmpty()) {
+LOG.info("Serving version {}", next.version());
+snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
+}
+}
+
+/** @return whether the site has caught up with a publication that it had missed, and so has a new number to announce */
+boolean catchUp() {
+try {
+missed.settle();
+} catch (IOException e) {
+LOG.warn("Could not yet write down which publication the site lacks: {}", e.toString());
+}
+long before = versions.numbered().number();
+versions.renumber(files.record().latest().number());
+return versions.numbered().number() != before;
+}
 
     /**
      * Deletes what no version needs, if something has changed or the last try failed. The list is rewritten first, so that it never
@@ -127,15 +124,19 @@ final class VersionRecorder {
             return;
         }
         try {
+if (missed.get().isPresent()) {
+TableDirectory.deleteDrafts(settings.folder());
+return;
+}
             List<Publication> served = versions.publications();
             List<Part> parts = versions.parts();
             List<SegmentList> lists = parts.stream()
                     .map(part -> directory.listOf(part.table()).orElseThrow())
                     .toList();
             if (!archive.publications().equals(served)) {
-                archive.record(served);
+                files.update(files.record().listing(served));
             }
-            directory.keepOnly(served.isEmpty() ? unlisted : lists);
+            directory.keepOnly(parts, served.isEmpty() ? unlisted : lists);
             archive.keepOnly(parts, lists);
             untidy = false;
         } catch (IOException e) {

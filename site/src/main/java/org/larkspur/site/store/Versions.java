@@ -11,6 +11,10 @@ import org.larkspur.algebra.id.DataVersion;
 final class Versions {
     private final SequencedMap<DataVersion, Served> served = new LinkedHashMap<>();
     private int kept;
+    private long number;
+
+/** The current version, and the number of its publication. */
+record Numbered(Snapshot snapshot, long number) {}
 
     private static final class Served {
         private Publication publication;
@@ -36,6 +40,19 @@ final class Versions {
         next.publication = publication;
         served.putLast(publication.version(), next);
     }
+
+synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace, long asNumber) {
+makeCurrent(publication, snapshot, grace);
+number = asNumber;
+}
+
+synchronized void renumber(long current) {
+number = current;
+}
+
+synchronized Numbered numbered() {
+return new Numbered(current(), number);
+}
 
     synchronized Snapshot current() {
         return served.lastEntry().getValue().snapshot;

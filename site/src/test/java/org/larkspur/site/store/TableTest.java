@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.protocol.codec.PublicationState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -104,7 +105,7 @@ class TableTest {
                 long from = first + 200L * heard.size();
                 Holding own = holding(site + first, LongStream.range(from, from + 200));
                 Announcement told =
-                        new Announcement(new DataVersion("v"), List.of(own), List.of(), 0, Optional.empty(), false);
+                        new Announcement(new DataVersion("v"), List.of(own), List.of(), 0, Optional.empty(), false, PublicationState.UNSTATED);
                 heard.addAll(
                         Announcement.decode(new SiteId(site), told.encode()).holdings());
             }

@@ -1,0 +1,41 @@
+package org.larkspur.protocol.codec;
+
+import org.larkspur.algebra.id.DataVersion;
+import java.util.Locale;
+import java.util.Collections;
+import org.larkspur.algebra.catalog.Holding;
+import java.util.Map;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.larkspur.protocol.Wire;
+/**
+ * One of a site's publications, as those who saw it remember it. The same rows always get the same version, so only the number
+ * puts publications in order.
+ *
+ * @param rows by dataset, for the operator of a site that has lost this publication
+ */
+public record NumberedVersion(long number, DataVersion version, Map<String, Long> rows) {
+    public NumberedVersion {
+        rows = Collections.unmodifiableMap(new TreeMap<>(rows));
+    }
+
+    public static NumberedVersion of(long number, DataVersion version, List<Holding> holdings) {
+        return new NumberedVersion(number, version, holdings.stream().collect(Collectors.toMap(holding -> holding.dataset().name(), Holding::rows)));
+    }
+
+    public static NumberedVersion decode(Wire.NumberedVersion wire) {
+        return new NumberedVersion(wire.getNumber(), new DataVersion(wire.getVersion()), wire.getRowsMap());
+    }
+
+    public Wire.NumberedVersion encode() {
+        return Wire.NumberedVersion.newBuilder().setNumber(number).setVersion(version.name()).putAllRows(rows).build();
+    }
+
+    /** Such as "version 5875c33d ('loans': 2,000 rows)". */
+    public String describe() {
+        return rows.entrySet().stream()
+                .map(dataset -> String.format(Locale.ROOT, "'%s': %,d rows", dataset.getKey(), dataset.getValue()))
+                .collect(Collectors.joining(", ", "version " + version + " (", ")"));
+    }
+}

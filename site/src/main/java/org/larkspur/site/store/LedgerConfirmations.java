@@ -1,0 +1,97 @@
+package org.larkspur.site.store;
+
+import org.larkspur.algebra.id.DataVersion;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Optional;
+import org.larkspur.protocol.codec.PublicationState;
+import java.io.InterruptedIOException;
+import org.larkspur.site.source.ImportException;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import java.util.List;
+import org.larkspur.algebra.id.DatasetName;
+/**
+ * What the coordinators' ledger is known to have of the site's publications. A job waits only for the sites that the ledger shows to hold
+ * its datasets, so the site proposes a new dataset first, and serves it only once the ledger has the proposal.
+ */
+public final class LedgerConfirmations {
+    private final List<Runnable> announcers = new CopyOnWriteArrayList<>();
+    private volatile Optional<Duration> patience = Optional.empty();
+    private long proposal;
+    private List<DatasetName> proposed = List.of();
+    private long recordedProposal;
+    private Optional<DataVersion> recordedVersion = Optional.empty();
+
+    /** For a store that belongs to a running site. One that is only being filled has nobody to ask. */
+    public void requireWithin(Duration time) {
+        patience = Optional.of(time);
+    }
+
+    /** The announcer runs whenever the site has something new to tell the coordinators. */
+    public void announceBy(Runnable announcer) {
+        announcers.add(announcer);
+    }
+
+    /** A leader says what the ledger has. Waits for no disk. */
+    public synchronized void recorded(DataVersion version, long ofProposal) {
+        recordedVersion = Optional.of(version);
+        if (ofProposal == proposal) {
+            recordedProposal = ofProposal;
+        }
+        notifyAll();
+    }
+
+    /** @return whether the ledger has that version by then */
+    public boolean await(DataVersion version, Duration time) throws InterruptedIOException {
+        return awaitUntil(() -> recordedVersion.equals(Optional.of(version)), time);
+    }
+
+    /** Returns once the site may serve these datasets. The proposal stands until {@link #endProposal}, even if this throws. */
+    void propose(List<DatasetName> datasets) throws IOException {
+        if (datasets.isEmpty() || patience.isEmpty()) {
+            return;
+        }
+        synchronized (this) {
+            proposal = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+            proposed = datasets;
+        }
+        announce();
+        if (!awaitUntil(() -> recordedProposal == proposal, patience.orElseThrow())) {
+            throw new ImportException("nothing was published, since no leading coordinator has confirmed its new datasets %s, and jobs on them could have run without this site's rows. Publish the folder again once the site can reach the coordinators".formatted(datasets));
+        }
+    }
+
+    void endProposal() {
+        synchronized (this) {
+            proposal = 0;
+            proposed = List.of();
+        }
+        announce();
+    }
+
+    void announce() {
+        announcers.forEach(Runnable::run);
+    }
+
+    /** A proposal ends after its version is current, so what this gives has a new dataset in one or the other. */
+    synchronized SiteStore.Current describe(Versions versions) {
+        Versions.Numbered current = versions.numbered();
+        return new SiteStore.Current(current.snapshot(), new PublicationState(current.number(), proposal, proposed));
+    }
+
+    private synchronized boolean awaitUntil(BooleanSupplier condition, Duration time) throws InterruptedIOException {
+        long deadline = System.nanoTime() + time.toNanos();
+        try {
+            while (!condition.getAsBoolean() && deadline - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+        return condition.getAsBoolean();
+    }
+}

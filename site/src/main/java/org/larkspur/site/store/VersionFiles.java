@@ -1,0 +1,176 @@
+package org.larkspur.site.store;
+
+import org.slf4j.Logger;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import org.larkspur.protocol.disk.Durable;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.HashSet;
+import org.slf4j.LoggerFactory;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Arrays;
+import org.larkspur.protocol.codec.NumberedVersion;
+import java.util.Set;
+/**
+ * Keeps the {@link VersionRecord} in three files: the list and the history on the mark disk, and a copy on the state disk. Of those that
+ * are sound, the one with the highest number counts. The list leaves out the tables of versions that are gone. Beside each copy of the
+ * boundary log, one more file has only the latest publication's number, version and rows. The files are believed only at a start.
+ */
+public final class VersionFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionFiles.class);
+
+    /** Of the whole store. */
+    public static final int FORMAT = 6;
+
+    public static final String LIST = "publications.json";
+    public static final String HISTORY = "history.json";
+    private static final String WITNESS = "last-publication.json";
+
+    private final Path list;
+    private final Path history;
+    private final Path stateCopy;
+    private final List<Path> witnesses;
+    private final Set<Path> unwritable = new HashSet<>();
+    private final List<NumberedVersion> seen = new ArrayList<>();
+    private volatile VersionRecord record;
+
+    VersionFiles(StoreSettings settings) throws IOException {
+        list = settings.archiveFolder().resolve(LIST);
+        history = settings.archiveFolder().resolve(HISTORY);
+        stateCopy = TableDirectory.recordIn(settings.folder());
+        witnesses = settings.logFolders().stream().map(folder -> folder.resolve(WITNESS)).toList();
+
+        List<VersionRecord> sound = read(List.of(list, history), VersionRecord.class);
+        boolean onMarkDisk = !sound.isEmpty();
+        sound.addAll(read(List.of(stateCopy), VersionRecord.class));
+        record = merged(sound);
+        for (VersionRecord copy : sound) {
+            seen.add(copy.latest());
+        }
+        seen.addAll(read(witnesses, NumberedVersion.class));
+        // A start without the mark disk leaves an import of source_dir on the others, which nobody published.
+        seen.removeIf(publication -> onMarkDisk && publication.number() == 1);
+        sound.forEach(copy -> seen.addAll(copy.missed()));
+    }
+
+    /** Whether any of the three files is sound, and of this format. */
+    public static boolean areIn(StoreSettings settings) throws IOException {
+        return !new VersionFiles(settings).record.equals(VersionRecord.EMPTY);
+    }
+
+    /** Numbers the last of these publications 1, in one write. */
+    public static void create(Path archiveFolder, List<Publication> publications, List<Publication.Part> tables) throws IOException {
+        NumberedVersion first = new NumberedVersion(1, publications.getLast().version(), Map.of());
+        Durable.write(archiveFolder.resolve(HISTORY), CheckedJson.encode(new VersionRecord(first, List.of(), List.of(), publications, tables)));
+    }
+
+    public static void requireKnownFormat(Path file, int format) throws IOException {
+        if (format > FORMAT) {
+            throw new IOException("%s has format %d, and this release knows none beyond %d. Start the later release".formatted(file, format, FORMAT));
+        }
+    }
+
+    VersionRecord record() {
+        return record;
+    }
+
+    /** The publications that any of the files showed at the start. */
+    List<NumberedVersion> seen() {
+        return seen;
+    }
+
+    /** For a site that starts anew. The files stay as they are until it has published. */
+    void forget() {
+        record = VersionRecord.EMPTY;
+    }
+
+    /**
+     * Puts a new publication in all three files, or else takes it out of them again and throws. If even that fails, the next start
+     * would serve it, so it stands.
+     */
+    void publish(VersionRecord next) throws IOException {
+        List<Path> written = new ArrayList<>();
+        try {
+            Durable.createFolder(stateCopy.getParent());
+            for (Path file : List.of(stateCopy, list, history)) {
+                written.add(file);
+                write(file, next);
+            }
+        } catch (IOException e) {
+            if (record.publications().isEmpty() || written.stream().allMatch(this::mend)) {
+                throw e;
+            }
+            LOG.warn("Version {} stands, though not every disk has it yet: {}", next.latest().version(), e.toString());
+        }
+        record = next;
+        witnesses.forEach(this::mend);
+    }
+
+    /** For a change that publishes no rows. Only the list must take it, so that a full state disk can still be cleared. */
+    void update(VersionRecord next) throws IOException {
+        write(list, next);
+        record = next;
+        mend();
+        witnesses.forEach(this::mend);
+    }
+
+    /** Writes again each copy that is lost, old or damaged. */
+    void mend() {
+        Stream.concat(Stream.of(list, history, stateCopy), List.copyOf(unwritable).stream()).distinct().forEach(this::mend);
+    }
+
+    private boolean mend(Path file) {
+        try {
+            write(file, record);
+            unwritable.remove(file);
+            return true;
+        } catch (IOException e) {
+            if (unwritable.add(file)) {
+                LOG.warn("{} cannot be brought up to date for now: {}", file, e.toString());
+            }
+            return false;
+        }
+    }
+
+    private void write(Path file, VersionRecord value) throws IOException {
+        byte[] content = CheckedJson.encode(witnesses.contains(file) ? value.missed().stream().findAny().orElse(value.latest()) : file.equals(list) ? value.withTables(List.of()) : value);
+        if (!holds(file, content)) {
+            Durable.write(file, content);
+        }
+    }
+
+    private static boolean holds(Path file, byte[] content) {
+        try {
+            return Arrays.equals(Files.readAllBytes(file), content);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static <T> List<T> read(List<Path> files, Class<T> type) throws IOException {
+        List<T> sound = new ArrayList<>();
+        for (Path file : files) {
+            CheckedJson.read(file, type).ifPresent(sound::add);
+        }
+        return sound;
+    }
+
+    private static VersionRecord merged(List<VersionRecord> copies) {
+        VersionRecord newest = newest(copies.stream());
+        VersionRecord whole = newest(copies.stream().filter(copy -> !copy.tables().isEmpty()));
+        VersionRecord merged = newest.withTables(whole.tables());
+        if (whole.latest().number() < newest.latest().number()) {
+            for (Publication publication : newest.publications()) {
+                merged = merged.remembering(publication);
+            }
+        }
+        return merged;
+    }
+
+    private static VersionRecord newest(Stream<VersionRecord> copies) {
+        return copies.reduce(VersionRecord.EMPTY, (best, copy) -> copy.latest().number() > best.latest().number() ? copy : best);
+    }
+}

@@ -1,0 +1,73 @@
+package org.larkspur.site.store;
+
+import org.larkspur.algebra.id.DataVersion;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.protocol.codec.NumberedVersion;
+import java.util.ArrayList;
+/**
+ * All that a site knows of what it has published.
+ *
+ * @param earlier the versions of the publications before the latest, newest first and without a gap
+ * @param missed at most one: a publication that somebody saw and that the site lacks
+ * @param publications those that jobs may still use, oldest first
+ * @param tables those that were published lately, served or not, each dataset's latest first
+ */
+record VersionRecord(NumberedVersion latest, List<String> earlier, List<NumberedVersion> missed, List<Publication> publications, List<Publication.Part> tables) {
+    static final VersionRecord EMPTY = new VersionRecord(new NumberedVersion(0, new DataVersion("none"), Map.of()), List.of(), List.of(), List.of(), List.of());
+
+    /** Each costs 16 bytes a row. */
+    private static final int TABLES_REMEMBERED_PER_DATASET = 12;
+
+    private static final int PUBLICATIONS_REMEMBERED = 1000;
+
+    /** Whether the latest publication is that one, or came after it. */
+    boolean follows(NumberedVersion seen) {
+        long back = latest.number() - seen.number();
+        if (back <= 0) {
+            return back == 0 && latest.version().equals(seen.version());
+        }
+        return back > earlier.size() || earlier.get((int) back - 1).equals(seen.version().name());
+    }
+
+    /** @param served ends with the snapshot's publication, which takes the next number unless it is current already */
+    VersionRecord serving(List<Publication> served, Snapshot current) {
+        boolean same = current.version().equals(latest.version());
+        List<String> before = same ? earlier : Stream.concat(Stream.of(latest.version().name()), earlier.stream()).limit(PUBLICATIONS_REMEMBERED).toList();
+        NumberedVersion numbered = NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), current.holdings());
+        return new VersionRecord(numbered, before, missed, served, tables).remembering(served.getLast());
+    }
+
+    /** The same version under a number that follows that publication, and all before it. */
+    VersionRecord superseding(NumberedVersion seen) {
+        long number = Math.max(latest.number(), seen.number()) + 1;
+        return new VersionRecord(new NumberedVersion(number, latest.version(), latest.rows()), List.of(), List.of(), publications, tables);
+    }
+
+    VersionRecord missing(Optional<NumberedVersion> seen) {
+        return new VersionRecord(latest, earlier, seen.stream().toList(), publications, tables);
+    }
+
+    VersionRecord listing(List<Publication> served) {
+        return new VersionRecord(latest, earlier, missed, served, tables);
+    }
+
+    VersionRecord withTables(List<Publication.Part> history) {
+        return new VersionRecord(latest, earlier, missed, publications, history);
+    }
+
+    VersionRecord remembering(Publication publication) {
+        List<Publication.Part> history = new ArrayList<>();
+        for (Publication.Part part : publication.parts()) {
+            history.add(part);
+            tables.stream()
+                    .filter(old -> old.dataset().equals(part.dataset()) && !old.table().equals(part.table()))
+                    .limit(TABLES_REMEMBERED_PER_DATASET - 1)
+                    .forEach(history::add);
+        }
+        tables.stream().filter(old -> publication.part(old.dataset()).isEmpty()).forEach(history::add);
+        return withTables(history);
+    }
+}
