@@ -29,7 +29,7 @@ import org.larkspur.protocol.identity.Credentials;
  * @param operators who may list and cancel anyone's jobs, and set priorities
  * @param bindHost the interface on which the three ports are opened
  * @param wanMbit what its wide-area link carries each way, by which plans are priced; 1000 if it is left out
- * @param retentionDays for how long an ended job is kept; the leader's setting counts
+ * @param retentionDays for how long an ended job is kept; the longest of all the coordinators' settings counts
  * @param retentionJobs how many ended jobs the analysts may hold together
  * @param retentionGib how much their scripts, plans and results may take together
  * @param sites every site of the consortium

@@ -31,6 +31,7 @@ import org.larkspur.coordinator.ledger.Leadership;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
+import org.larkspur.coordinator.ledger.RetentionAgreement;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
 import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
@@ -153,20 +154,25 @@ public final class CoordinatorNode implements AutoCloseable {
         ledger = own(new Ledger(ledgerConfig));
         own(new InheritedJobs(ledgerConfig, ledger.imports()));
         LedgerRegister register = own(new LedgerRegister(ledger));
-        ledger.siteLists().show(config.sites());
-        MembershipReview membership = own(new MembershipReview(config, register, ledger.siteLists()));
+        RetentionAgreement retention = own(new RetentionAgreement(ledgerConfig, ledger));
+        MembershipReview membership = new MembershipReview(config.siteIds(), register);
         Hub hub = own(new Hub(config.siteIds(), register, Scheduler.system(), config.wanBytesPerSecond()));
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
         Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
-        ledger.start(new LeadershipListener(ledger, register, membership, hub, jobs));
+        ledger.start(new LeadershipListener(ledger, register, retention, membership, hub, jobs));
         parts.push(ledger);
         own(new ApiServer(
                 config.api(credentials),
                 ledger,
                 jobs,
-                new Sites(named -> hub.among(named).catalog(), hub::health, hub::unheardFounders, hub::formerAnchors),
+                new Sites(
+                        named -> hub.among(named).catalog(),
+                        hub::health,
+                        hub::unheardFounders,
+                        hub::formerAnchors,
+                        membership::remove),
                 meters));
         measure(meters, ledger, jobs, hub);
         if (WarmUp.isWanted()) {
@@ -232,11 +238,17 @@ public final class CoordinatorNode implements AutoCloseable {
 
     /** Jobs run only while the hub leads, so they start after it and stop before it. */
     private record LeadershipListener(
-            Ledger ledger, LedgerRegister register, MembershipReview membership, Hub hub, Jobs jobs)
+            Ledger ledger,
+            LedgerRegister register,
+            RetentionAgreement retention,
+            MembershipReview membership,
+            Hub hub,
+            Jobs jobs)
             implements Leadership {
         @Override
         public void lead(LeaderTerm leaderTerm) {
             register.writeUnder(leaderTerm);
+            retention.lead(leaderTerm);
             membership.lead(leaderTerm);
             hub.lead(
                     leaderTerm.term(),

@@ -1,43 +1,37 @@
 package org.larkspur.coordinator;
 
-import java.time.Duration;
-import java.util.HashMap;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.api.Sites;
 import org.larkspur.coordinator.federation.SiteMembership;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.NotLeading;
-import org.larkspur.coordinator.ledger.SiteLists;
-import org.larkspur.protocol.PeriodicTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While this coordinator leads, it commits what the coordinators' lists of sites change in the {@link SiteMembership}. */
-final class MembershipReview implements AutoCloseable {
+/** While this coordinator leads, it commits the changes to the {@link SiteMembership}. */
+final class MembershipReview {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipReview.class);
-    private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
 
-    private final CoordinatorConfig config;
+    private final List<SiteId> listed;
     private final SiteRegister register;
-    private final SiteLists lists;
-    private final PeriodicTask task;
     private volatile LeaderTerm leaderTerm;
 
-    MembershipReview(CoordinatorConfig config, SiteRegister register, SiteLists lists) {
-        this.config = config;
+    MembershipReview(List<SiteId> listed, SiteRegister register) {
+        this.listed = listed;
         this.register = register;
-        this.lists = lists;
-        task = new PeriodicTask("membership", BETWEEN_REVIEWS, this::reviewWithPeers);
     }
 
-    /** Returns once every site that is listed here is a member. It asks no peer, since one may be slow to fail. */
+    /** Returns once every site that is listed here is a member. */
     void lead(LeaderTerm term) {
-        commit(term, review(Map.of()));
+        commit(term, new SiteMembership(register).joining(listed));
         leaderTerm = term;
     }
 
@@ -45,38 +39,33 @@ final class MembershipReview implements AutoCloseable {
         leaderTerm = null;
     }
 
-    @Override
-    public void close() {
-        task.close();
-    }
-
     /** A removal ends the term, so that the next one begins without the site, and no running part sees it go. */
-    private void reviewWithPeers() {
+    Sites.Removal remove(SiteId site, AnalystId operator) {
         LeaderTerm term = leaderTerm;
         if (term == null) {
-            return;
+            throw new NotLeading();
         }
-        SiteMembership.Change change = review(lists.askPeers());
-        try {
-            commit(term, change);
-            if (!change.leaving().isEmpty()) {
-                term.end();
-            }
-        } catch (NotLeading _) {
-            LOG.debug("the review of the membership is left to the next leader");
+        term.confirm();
+        SiteMembership membership = new SiteMembership(register);
+        if (listed.contains(site)) {
+            return Sites.Removal.STILL_LISTED;
+        } else if (!membership.knows(site)) {
+            return Sites.Removal.UNKNOWN;
         }
+        if (!membership.hasLeft(site)) {
+            commit(term, SiteMembership.removal(site, operator, Instant.now()));
+            LOG.warn(
+                    "{} has left the consortium, removed by the operator {}, and jobs now run without it",
+                    site,
+                    operator);
+            term.end();
+        }
+        return Sites.Removal.DONE;
     }
 
-    private SiteMembership.Change review(Map<String, List<SiteId>> ofPeers) {
-        Map<String, List<SiteId>> answers = new HashMap<>(ofPeers);
-        answers.put(config.name(), config.siteIds());
-        return new SiteMembership(register)
-                .review(config.name(), answers, config.coordinators().size());
-    }
-
-    private static void commit(LeaderTerm term, SiteMembership.Change change) {
+    private static void commit(LeaderTerm term, Map<String, byte[]> entries) {
         try {
-            CompletableFuture.allOf(change.entries().entrySet().stream()
+            CompletableFuture.allOf(entries.entrySet().stream()
                             .map(entry -> term.submit(new Command.Put(entry.getKey(), entry.getValue())))
                             .toArray(CompletableFuture[]::new))
                     .get();
@@ -86,6 +75,5 @@ final class MembershipReview implements AutoCloseable {
         } catch (ExecutionException _) {
             throw new NotLeading();
         }
-        change.leaving().forEach(site -> LOG.warn("{} has left the consortium, and jobs now run without it", site));
     }
 }

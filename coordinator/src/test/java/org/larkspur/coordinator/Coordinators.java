@@ -223,7 +223,8 @@ public final class Coordinators implements AutoCloseable {
                             _ -> new Catalog(List.of(LOANS)),
                             () -> List.of(lenderHealth),
                             () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of(),
-                            Map::of),
+                            Map::of,
+                            (_, _) -> Sites.Removal.UNKNOWN),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
             ledger.start(this);
         }

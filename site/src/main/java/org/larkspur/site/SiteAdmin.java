@@ -23,6 +23,7 @@ import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
+import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 
@@ -35,6 +36,9 @@ public final class SiteAdmin {
 
     /** Or with this, if its rows are to be added to those that are served. */
     static final String APPENDING = SiteStore.APPEND_FLAG + " ";
+
+    /** Or with this, if they are to be added even where they repeat an earlier append. */
+    static final String APPENDING_REPEATS = RepeatedRows.FLAG + " ";
 
     private static final Duration RETRY = Duration.ofMillis(200);
     /** A site that was started a moment ago has not opened its port yet. */
@@ -53,8 +57,12 @@ public final class SiteAdmin {
     }
 
     /** The same, for a folder of rows that are to be added to the site's datasets. */
+    public static Published append(SiteConfig config, Path folder, RepeatedRows repeats) throws IOException {
+        return send(config, repeats == RepeatedRows.ALLOW ? APPENDING_REPEATS : APPENDING, folder);
+    }
+
     public static Published append(SiteConfig config, Path folder) throws IOException {
-        return send(config, APPENDING, folder);
+        return append(config, folder, RepeatedRows.REFUSE);
     }
 
     private static Published send(SiteConfig config, String flag, Path folder) throws IOException {

@@ -19,6 +19,7 @@ import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Published;
+import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.SiteStore;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
@@ -26,7 +27,8 @@ final class SiteHttp implements AutoCloseable {
     /** Only the ledger outlasts a restore of the whole machine, so a publication waits for it if a coordinator is in reach. */
     private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(5);
 
-private static final String UNRECORDED = "\nNo coordinator has recorded this version yet, so for now only this machine knows of it.";
+    private static final String UNRECORDED =
+            "\nNo coordinator has recorded this version yet, so for now only this machine knows of it.";
 
     private final SiteConfig config;
     private final OperatorPages pages;
@@ -99,16 +101,25 @@ private static final String UNRECORDED = "\nNo coordinator has recorded this ver
         try {
             SiteStore store = running.get().store();
             Published published = carryOut(body, store);
-Optional<String> behind = store.behind();
-if (behind.isPresent()) {
-return new Reply(HttpURLConnection.HTTP_CONFLICT, TEXT, "the folder was taken in, but %s\n%s".formatted(behind.get(), published.summary()));
-}
-boolean recorded = config.coordinators().isEmpty() || store.ledger().await(published.version(), running.get().gateway().isConnected() ? TIME_TO_CONFIRM : Duration.ZERO);
+            Optional<String> behind = store.behind();
+            if (behind.isPresent()) {
+                return new Reply(
+                        HttpURLConnection.HTTP_CONFLICT,
+                        TEXT,
+                        "the folder was taken in, but %s\n%s".formatted(behind.get(), published.summary()));
+            }
+            boolean recorded = config.coordinators().isEmpty()
+                    || store.ledger()
+                            .await(
+                                    published.version(),
+                                    running.get().gateway().isConnected() ? TIME_TO_CONFIRM : Duration.ZERO);
             try (Pin current = store.pinCurrent()) {
                 String warnings = ExposedColumns.warnings(
                         current.snapshot(), running.get().gateway().policy());
                 return new Reply(
-                        HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary() + warnings + (recorded ? "" : UNRECORDED));
+                        HttpURLConnection.HTTP_OK,
+                        TEXT,
+                        published.version() + "\n" + published.summary() + warnings + (recorded ? "" : UNRECORDED));
             }
         } catch (ImportException | InvalidPathException e) {
             return new Reply(HttpURLConnection.HTTP_BAD_REQUEST, TEXT, e.getMessage());
@@ -120,14 +131,14 @@ boolean recorded = config.coordinators().isEmpty() || store.ledger().await(publi
     private static Published carryOut(String request, SiteStore store) throws IOException {
         if (request.startsWith(SiteAdmin.APPENDING)) {
             return store.append(Path.of(request.substring(SiteAdmin.APPENDING.length())));
+        } else if (request.startsWith(SiteAdmin.APPENDING_REPEATS)) {
+            return store.append(Path.of(request.substring(SiteAdmin.APPENDING_REPEATS.length())), RepeatedRows.ALLOW);
         } else if (request.startsWith(SiteAdmin.ALLOWING_DROPS)) {
             return store.publishAndReport(
                     Path.of(request.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW);
         }
         return store.publishAndReport(Path.of(request), DroppedRows.REFUSE);
     }
-
-
 
     private boolean isProof(String proof, String body) throws IOException {
         return MessageDigest.isEqual(

@@ -1,11 +1,11 @@
 package org.larkspur.site;
 
-import java.util.List;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -55,8 +55,8 @@ public record SiteNode(
     /** Longer than the 120 s for which a job waits for a site. */
     private static final Duration GRACE = Duration.ofMinutes(3);
 
-/** Long enough for an election. */
-private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
+    /** Long enough for an election. */
+    private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
 
     private static final Duration SEGMENT_CHECK_PERIOD = Duration.ofSeconds(10);
     private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
@@ -71,9 +71,9 @@ private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
         config.makeFoldersPrivate();
         PolicyFile policy = new PolicyFile(config.policyFile(), new LibraryConsent(Optional.of(config.markDir())));
         policy.warnIfOpen();
-StoreSettings settings = storeSettings(config, policy, List.of(config.boundaryLog(), config.boundaryLogCopy()));
-// The log may share the disk, and need room to be mended.
-SiteStore.deleteDrafts(settings);
+        StoreSettings settings = storeSettings(config, policy, List.of(config.boundaryLog(), config.boundaryLogCopy()));
+        // The log may share the disk, and need room to be mended.
+        SiteStore.deleteDrafts(settings);
         BoundaryLog log = BoundaryLog.open(config.site(), config.boundaryLog(), config.boundaryLogCopy());
         KeptSegments segments = config.keptSegments();
         log.check(segments);
@@ -90,7 +90,7 @@ SiteStore.deleteDrafts(settings);
         }
         SiteStore store = StoreMigration.open(settings, config.sourceDir());
         Files.deleteIfExists(confirmation);
-store.ledger().requireWithin(TIME_TO_CONFIRM);
+        store.ledger().requireWithin(TIME_TO_CONFIRM);
         Evaluator evaluator =
                 new Evaluator(config.affordableScanThreads(), rowMemory(config), own -> workers.join(store, own));
         Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
@@ -178,7 +178,8 @@ store.ledger().requireWithin(TIME_TO_CONFIRM);
         return new RowMemory(budget, RowMemory.spillFor(budget), spill, SpillDisk.of(spill, config.diskShare()));
     }
 
-    private static StoreSettings storeSettings(SiteConfig config, PolicyFile policy, List<Path> logFolders) throws IOException {
+    private static StoreSettings storeSettings(SiteConfig config, PolicyFile policy, List<Path> logFolders)
+            throws IOException {
         return new StoreSettings(
                 config.site(),
                 config.stateDir().resolve("store"),
@@ -186,7 +187,8 @@ store.ledger().requireWithin(TIME_TO_CONFIRM);
                 new Secret(config.keyDigestSecret()),
                 new Secret(config.siteSecret()),
                 () -> policy.current().threshold(),
-GRACE, logFolders);
+                GRACE,
+                logFolders);
     }
 
     /** Why the site can answer no job, if it cannot. */
@@ -195,7 +197,8 @@ GRACE, logFolders);
         return gateway.diskFault()
                 .or(this::logFault)
                 .or(() -> store.intact() ? Optional.empty() : Optional.of("store damaged"))
-                .or(() -> store.behind().map(_ -> "lacks its last publication")).or(gateway::fault);
+                .or(() -> store.behind().map(_ -> "lacks its last publication"))
+                .or(gateway::fault);
     }
 
     private Optional<String> logFault() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
@@ -19,12 +20,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "operator",
-        description = "Lists and cancels anyone's jobs, and sets priorities. It shows no script and no result.",
+        description =
+                "Lists and cancels anyone's jobs, sets priorities and removes sites. It shows no script and no result.",
         footer = {
             "  larkspur operator jobs",
             "  larkspur operator cancel 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1",
             "  larkspur operator priority 5 --job 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1",
-            "  larkspur operator priority -3 --of nightly-batch"
+            "  larkspur operator priority -3 --of nightly-batch",
+            "  larkspur operator remove-site lender-14"
         })
 public final class OperatorCommand extends CommandBase {
     private static final String ROOT = "/v1/operator/";
@@ -84,5 +87,13 @@ public final class OperatorCommand extends CommandBase {
         }
         String whose = id != null ? "jobs/" + new JobId(id) : "analysts/" + new AnalystId(analyst);
         access.connect().call("PUT", ROOT + whose + "/priority", Json.pretty(Map.of("priority", priority)));
+    }
+
+    @Command(
+            name = "remove-site",
+            description = "Lets jobs run without a site's rows. First take it out of \"sites\" at every coordinator.")
+    void removeSite(@Parameters(paramLabel = "SITE") String name, @Mixin ConnectionOptions access)
+            throws IOException, InterruptedException {
+        access.connect().call("DELETE", ROOT + "sites/" + new SiteId(name), "");
     }
 }

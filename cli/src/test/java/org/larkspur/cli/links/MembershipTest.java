@@ -10,10 +10,13 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,13 +30,14 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)
 class MembershipTest {
-    private static final String THIRD = "third";
+    private static final DatasetName ADDED = new DatasetName("added");
     private static final long FAR_AHEAD = 1L << 50;
 
     private Simulation world;
@@ -84,14 +88,14 @@ class MembershipTest {
     @ValueSource(booleans = {false, true})
     void aSiteThatHasJoinedIsNeededUnderALeaderThatDoesNotListItYet(boolean wasOnceRemoved) throws Exception {
         if (wasOnceRemoved) {
-            leadWith(2, Map.of(FIRST, all, SECOND, all, THIRD, all));
-            leadWith(3, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+            world.admit(all);
+            world.remove(world.lender2);
         }
-        world.review(THIRD, Map.of(FIRST, withoutLender2, SECOND, withoutLender2, THIRD, all));
+        world.admit(all);
         leadAnew(4);
         world.started().advance(3);
 
-        leadWith(5, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+        leadWith(5, withoutLender2);
         Future<Federation> job = world.opening(FIRST, "job", LOANS);
         world.advance(20);
 
@@ -100,114 +104,93 @@ class MembershipTest {
         assertThat(world.hub().ready()).isFalse();
         assertThat(world.ask(world.open("other", BUREAU), scoreOf(BUREAU))).hasSize(1);
 
-        leadWith(6, Map.of(FIRST, all));
+        leadWith(6, all);
         assertThat(opened("listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
     }
 
-    @Test
-    void aSiteLeavesOnceAMajorityHasDroppedItAndNoCoordinatorThatAnswersListsIt() throws Exception {
-        leadWith(2, Map.of(FIRST, all, SECOND, all, THIRD, all));
+    /** @param hasEntry false in a ledger from before there were entries for members */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteLeavesOnlyWhenAnOperatorRemovesIt(boolean hasEntry) throws Exception {
+        world.admit(hasEntry ? all : List.of());
         world.started().advance(3);
 
-        leadWith(3, Map.of(FIRST, withoutLender2));
-        assertWaits("one-dropped");
+        leadWith(2, withoutLender2);
+        assertWaits("unlisted");
 
-        leadWith(4, Map.of(FIRST, withoutLender2, SECOND, withoutLender2, THIRD, all));
-        assertWaits("one-lists");
-
-        leadWith(5, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
+        world.remove(world.lender2);
+        leadWith(3, withoutLender2);
         assertThat(opened("removed").versions()).containsOnlyKeys(world.lender1.id);
 
-        leadWith(6, Map.of(FIRST, withoutLender2, THIRD, all));
-        assertThat(opened("still-removed").versions()).containsOnlyKeys(world.lender1.id);
-
-        leadWith(7, Map.of(FIRST, all, SECOND, withoutLender2));
-        assertThat(opened("still-listed").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
-    }
-
-    /** @param hasListing false if it had been removed before there were any */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSiteThatFormat3DidWithoutLeavesOnceAMajorityAnswersWithoutIt(boolean hasListing) throws Exception {
-        world.started().advance(3);
-        storeListing(world.lender1.id, true);
-        if (hasListing) {
-            storeListing(world.lender2.id, false);
-        }
-
-        leadWith(2, Map.of(FIRST, withoutLender2));
-        assertWaits("alone");
-
-        leadWith(3, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
-        assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
+        leadWith(4, all);
+        assertThat(opened("listed-again").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+        leadWith(5, withoutLender2);
+        assertWaits("unlisted-again");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aSiteOfFormat3IsNeededIfThatListedItOrACoordinatorHasSince(boolean listed) throws Exception {
-        world.started().advance(3);
-        storeListing(world.lender2.id, listed);
-        if (!listed) {
-            world.review(FIRST, Map.of(FIRST, withoutLender2, THIRD, all));
+    void aRestoredLedgerRunsNoJobUntilEachSiteHasSaidWhatItHolds(boolean joinedAfterTheBackup) throws Exception {
+        leadWith(2, joinedAfterTheBackup ? withoutLender2 : all);
+        world.started().advance(5);
+        Map<String, byte[]> backup = world.register.withPrefix("");
+        leadWith(3, all);
+        world.lender1.publish(ADDED, 1);
+        world.lender2.publish(ADDED, 1);
+        world.advance(5);
+        world.kill(world.lender2);
+
+        world.register = new MemoryRegister();
+        backup.forEach((key, value) -> world.register.put(key, value).join());
+        world.register.put(HistoryLoss.KEY, new byte[] {1}).join();
+        for (int term = 4; term <= 5; term++) {
+            leadWith(term, all);
+            Future<Federation> job = world.opening(FIRST, "job-" + term, ADDED);
+            world.advance(130);
+            assertThatThrownBy(() -> world.finish(job))
+                    .hasMessageContaining(world.lender2.id + " has been unreachable");
         }
 
-        leadWith(2, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
-
-        assertWaits("job");
+        world.kill(world.partner);
+        leadWith(6, all);
+        world.restart(world.lender2);
+        world.advance(10);
+        assertThat(world.open("whole", ADDED).versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
     }
 
     @Test
-    void aSiteThatIsListedAgainIsNeededUnderALeaderThatWasDownMeanwhile() throws Exception {
-        leadWith(2, Map.of(FIRST, all, SECOND, all, THIRD, all));
-        world.started().advance(3);
-        world.review(SECOND, Map.of(SECOND, withoutLender2, THIRD, withoutLender2));
-        world.review(SECOND, Map.of(SECOND, all, THIRD, all));
-
-        leadWith(3, Map.of(FIRST, withoutLender2, SECOND, all));
-
-        assertWaits("job");
-    }
-
-    @Test
-    void aSiteWithoutAnEntryLeavesOnlyOnceEveryCoordinatorAnswersWithoutIt() throws Exception {
-        world.started().advance(3);
-        assertThat(world.register.withPrefix("federation/membership/")).isEmpty();
-
-        leadWith(2, Map.of(FIRST, withoutLender2, SECOND, withoutLender2));
-        assertWaits("early");
-
-        leadWith(3, Map.of(FIRST, withoutLender2, SECOND, withoutLender2, THIRD, withoutLender2));
-        assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
-    }
-
-    @Test
-    void aNewDatasetIsConfirmedOnlyOnceEveryLaterLeaderWillWaitForItsSite() throws Exception {
-        DatasetName added = new DatasetName("added");
+    void aNewDatasetIsServedOnlyOnceEveryLaterLeaderWillWaitForItsSite() throws Exception {
         TestSite site = world.lender2;
         world.started().advance(3);
-        world.lender1.publish(added, 1);
+        world.lender1.publish(ADDED, 1);
+
         world.cut(site.id.name());
+        site.store.ledger().requireWithin(Duration.ZERO);
         site.publish(LOANS, 1);
-        assertThat(site.store.hasUnconfirmedDatasets()).isFalse();
-
-        site.publish(added, 1);
-        world.advance(10);
-        world.restart(site);
-        site.publish(added, 1);
-        assertThat(site.store.hasUnconfirmedDatasets()).isTrue();
-
+        assertThatThrownBy(() -> site.publish(ADDED, 1)).hasMessageContaining("nothing was published");
         world.heal(site.id.name());
-        world.advance(30);
-        site.versionsAfterUpkeep();
-        world.cut(site.id.name());
         world.restart(site);
-        assertThat(site.store.hasUnconfirmedDatasets()).isFalse();
+        world.advance(10);
+        assertThat(world.open("without", ADDED).versions()).containsOnlyKeys(world.lender1.id);
 
+        // The ledger gets the proposal, and never hears what came of it.
+        world.tamper = (_, message) -> message.getAnnouncement().getHoldingsCount() > 1 ? List.of() : List.of(message);
+        Future<?> publishing = proposing(site);
+        world.advance(3);
+        publishing.get();
         world.kill(site);
+        world.advance(1);
+        world.tamper = (_, message) -> List.of(message);
+
         leadAnew(2);
-        Future<Federation> job = world.opening(FIRST, "job", added);
+        Future<Federation> job = world.opening(FIRST, "job", ADDED);
         world.advance(20);
         assertThat(job).isNotDone();
+        assertThat(world.hub().waitingFor(Questions.attempt("job")).orElseThrow())
+                .contains(site.id.name());
+        world.restart(site);
+        world.advance(5);
+        assertThat(world.finish(job).versions()).containsOnlyKeys(world.lender1.id, site.id);
     }
 
     @Test
@@ -227,10 +210,12 @@ class MembershipTest {
         };
         leadAnew(2);
 
-        world.lender1.publish(new DatasetName("added"), 1);
+        Future<?> publishing = proposing(world.lender1);
         world.advance(20);
 
-        assertThat(world.lender1.store.hasUnconfirmedDatasets()).isTrue();
+        assertThat(publishing.cancel(true)).as("it was still waiting").isTrue();
+        world.restart(world.lender1);
+        assertThat(world.lender1.store.current().tables()).doesNotContainKey(ADDED);
     }
 
     @Test
@@ -355,17 +340,22 @@ class MembershipTest {
         world.hub().lead(term);
     }
 
-    /** @param lists of the coordinators that answer */
-    private void leadWith(long term, Map<String, List<SiteId>> lists) {
-        world.review(FIRST, lists);
-        world.restart(FIRST, lists.get(FIRST));
+    private void leadWith(long term, List<SiteId> listed) {
+        world.admit(listed);
+        world.restart(FIRST, listed);
         world.hub().lead(term);
     }
 
-    /** As format 3 has it: whether the site is listed, and since when. */
-    private void storeListing(SiteId site, boolean listed) {
-        byte[] listing = {(byte) (listed ? 1 : 0), 0, 0, 0, 0, 0, 0, 0, 1};
-        world.register.put("federation/listing/" + site, listing).join();
+    /** Returns once the site has announced that it means to publish a new dataset. */
+    private Future<?> proposing(TestSite site) throws InterruptedException {
+        CountDownLatch announced = new CountDownLatch(1);
+        site.store.ledger().announceBy(announced::countDown);
+        site.store.ledger().requireWithin(Duration.ofMinutes(1));
+        FutureTask<?> publishing = new FutureTask<>(() -> site.publish(ADDED, 1));
+        Thread.ofPlatform().daemon().start(publishing);
+        announced.await();
+        site.flushLog();
+        return publishing;
     }
 
     private void assertWaits(String job) {

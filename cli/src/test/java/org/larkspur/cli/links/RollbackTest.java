@@ -87,7 +87,7 @@ class RollbackTest {
     @Test
     void aSiteThatIsUnlistedForAWhileKeepsItsAnchor() throws Exception {
         List<SiteId> rest = List.of(world.lender2.id, world.partner.id);
-        world.review(FIRST, Map.of(FIRST, rest, SECOND, rest, "third", rest));
+        world.remove(site);
         for (int term = 2; term <= 3; term++) {
             world.restart(FIRST, rest);
             world.hub().lead(term);

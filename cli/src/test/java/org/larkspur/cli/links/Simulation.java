@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
@@ -103,12 +105,18 @@ final class Simulation implements AutoCloseable {
         hubs.put(coordinator, new Hub(listed, register, clockOf(coordinator)));
     }
 
-    /** Commits what a leader makes of these coordinators' answers, if there are three coordinators in all. */
-    void review(String leader, Map<String, List<SiteId>> lists) {
-        new SiteMembership(register)
-                .review(leader, lists, 3)
-                .entries()
-                .forEach((key, value) -> register.put(key, value).join());
+    /** Commits what a leader with that list does. */
+    void admit(List<SiteId> listed) {
+        commit(new SiteMembership(register).joining(listed));
+    }
+
+    /** Commits what an operator's command does. */
+    void remove(TestSite site) {
+        commit(SiteMembership.removal(site.id, new AnalystId("ada"), Instant.EPOCH));
+    }
+
+    private void commit(Map<String, byte[]> entries) {
+        entries.forEach((key, value) -> register.put(key, value).join());
     }
 
     void kill(TestSite site) throws IOException {

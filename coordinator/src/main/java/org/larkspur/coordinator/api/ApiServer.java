@@ -56,7 +56,7 @@ public final class ApiServer implements AutoCloseable {
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
             settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs)::repeat));
-            route(settings.routes, authenticator, new OperatorRoutes(jobs));
+            route(settings.routes, authenticator, new OperatorRoutes(jobs, sites));
             settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
             ConsoleRoutes console = new ConsoleRoutes(ledger, origins);
@@ -120,6 +120,7 @@ public final class ApiServer implements AutoCloseable {
     private static void route(RoutesConfig routes, Authenticator authenticator, OperatorRoutes operator) {
         routes.get("/v1/operator/jobs", authenticator.guardForOperators((_, http) -> operator.list(http)));
         routes.delete("/v1/operator/jobs/{id}", authenticator.guardForOperators(operator::cancel));
+        routes.delete("/v1/operator/sites/{name}", authenticator.guardForOperators(operator::removeSite));
         routes.put("/v1/operator/jobs/{id}/priority", authenticator.guardForOperators(operator::setJobPriority));
         routes.put(
                 "/v1/operator/analysts/{name}/priority", authenticator.guardForOperators(operator::setAnalystPriority));

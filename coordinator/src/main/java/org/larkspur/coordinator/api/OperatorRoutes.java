@@ -10,13 +10,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.jobs.JobControl;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.jobs.Priorities;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Listing and cancelling anyone's jobs, and setting priorities. Each change is logged with its operator's name. */
+/** Listing and cancelling anyone's jobs, setting priorities and removing sites. Each change is logged with its operator's name. */
 final class OperatorRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorRoutes.class);
     private static final int MOST_BYTES_OF_A_BODY = 1024;
@@ -37,8 +38,10 @@ final class OperatorRoutes {
     private record Page(List<View> jobs, Map<String, Integer> priorities) {}
 
     private final Jobs jobs;
+    private final Sites sites;
 
-    OperatorRoutes(Jobs jobs) {
+    OperatorRoutes(Jobs jobs, Sites sites) {
+        this.sites = sites;
         this.jobs = jobs;
     }
 
@@ -70,6 +73,17 @@ final class OperatorRoutes {
         jobs.control().setPriority(analyst, priority);
         ApiJson.reply(http, Map.of("priority", priority));
         LOG.info("{} is given priority {} by the operator {}", analyst, priority, operator);
+    }
+
+    void removeSite(AnalystId operator, Context http) {
+        SiteId site = Sites.named(http.pathParam("name"));
+        switch (sites.remove().apply(site, operator)) {
+            case DONE -> ApiJson.reply(http, Map.of("removed", site.name()));
+            case STILL_LISTED ->
+                throw Rejection.malformed(
+                        409, "first take %s out of \"sites\" in every coordinator's settings".formatted(site));
+            case UNKNOWN -> throw Rejection.notFound("site");
+        }
     }
 
     private static void reply(Context http, Optional<JobControl.Listed> job) {

@@ -3,16 +3,20 @@ package org.larkspur.coordinator.federation;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,24 +24,38 @@ import org.slf4j.LoggerFactory;
 /**
  * What passes from one leader to the next through the register: each site's last announcement, so that no dataset's map
  * omits a site that is down, and for each site its anchor and how long it has been silent.
+ *
+ * <p>After a {@link HistoryLoss} the consortium is founded again: only what a site has announced since then says what it holds.
  */
 final class LeaderHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHandoff.class);
     static final String PREFIX = "federation/";
     private static final String ROLL = PREFIX + "roll";
     static final String ANNOUNCEMENT = PREFIX + "announcement/";
+
+    /** This and the next hold the mark of the ledger's last loss, as it was when they were written. */
     private static final String FOUNDED = PREFIX + "founded";
+
+    private static final String ANNOUNCED_SINCE = PREFIX + "announced-since/";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
+
+    /** All of an announcement whose change is worth an entry. */
+    private record Recorded(DataVersion version, PublicationState publication) {
+        static Recorded of(Announcement announcement) {
+            return new Recorded(announcement.version(), announcement.publication());
+        }
+    }
 
     private final SiteRegister register;
     private final Collection<Member> members;
     private final Scheduler scheduler;
-    private final Map<SiteId, DataVersion> recorded = new HashMap<>();
+    private final Map<SiteId, Recorded> recorded = new HashMap<>();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long rollIsDue;
     private volatile Map<SiteId, Anchor> formerAnchors = Map.of();
     private volatile boolean founded;
     private boolean foundingRecorded;
+    private byte[] lastLoss = new byte[0];
 
     LeaderHandoff(SiteRegister register, Collection<Member> members, Scheduler scheduler) {
         this.register = register;
@@ -54,29 +72,32 @@ final class LeaderHandoff {
         Duration ago = Duration.ofMillis(
                 Math.max(register.leastAge(ROLL).toMillis(), scheduler.now().toEpochMilli() - roll.getEpochMillis()));
         recorded.clear();
+        lastLoss = entries.getOrDefault(HistoryLoss.KEY, new byte[0]);
         for (Member member : members) {
-            byte[] bytes = entries.get(ANNOUNCEMENT + member.site());
-            if (bytes != null) {
-                Announcement announcement = Announcement.decode(
-                        member.site(),
-                        Messages.parse(Wire.Announcement.getDefaultInstance(), ByteString.copyFrom(bytes)));
-                member.recall(announcement);
-                member.recorded(announcement.version());
-                recorded.put(member.site(), announcement.version());
-            }
-            Wire.Roll.Entry entry = roll.getSitesMap().get(member.site().name());
-            if (entry != null) {
-                member.silence().inherit(Duration.ofMillis(entry.getSilenceMillis()), ago, listened);
-                if (entry.hasAnchor()) {
-                    member.recall(Anchor.decode(entry.getAnchor()));
-                }
+            Optional<Announcement> stored = Optional.ofNullable(entries.get(ANNOUNCEMENT + member.site()))
+                    .map(bytes -> Announcement.decode(
+                            member.site(),
+                            Messages.parse(Wire.Announcement.getDefaultInstance(), ByteString.copyFrom(bytes))));
+            boolean trusted =
+                    lastLoss.length == 0 || Arrays.equals(lastLoss, entries.get(ANNOUNCED_SINCE + member.site()));
+            Optional<Wire.Roll.Entry> entry =
+                    Optional.ofNullable(roll.getSitesMap().get(member.site().name()));
+            member.recall(
+                    stored,
+                    trusted,
+                    entry.filter(Wire.Roll.Entry::hasAnchor).map(known -> Anchor.decode(known.getAnchor())));
+            if (trusted) {
+                stored.ifPresent(announcement -> recorded.put(member.site(), Recorded.of(announcement)));
+                entry.ifPresent(
+                        known -> member.silence().inherit(Duration.ofMillis(known.getSilenceMillis()), ago, listened));
             }
         }
         formerAnchors = anchorsOfUnlistedSites(roll);
-        foundingRecorded = entries.containsKey(FOUNDED);
+        foundingRecorded = Arrays.equals(lastLoss, entries.get(FOUNDED));
         // Older releases left no mark, but their roll lists the sites that they had.
         founded = foundingRecorded
-                || (roll.getSitesCount() > 0
+                || (lastLoss.length == 0
+                        && roll.getSitesCount() > 0
                         && roll.getSitesMap().keySet().stream()
                                 .allMatch(site -> entries.containsKey(ANNOUNCEMENT + site)));
         writing = CompletableFuture.completedFuture(null);
@@ -93,7 +114,7 @@ final class LeaderHandoff {
         return founded;
     }
 
-    /** Writes what has changed, unless the last writes are still under way. No job ever waits for this. */
+    /** Writes what has changed, unless the last writes are still under way. */
     synchronized void keepCurrent() {
         if (!writing.isDone()) {
             return;
@@ -108,14 +129,12 @@ final class LeaderHandoff {
         founded |= recorded.size() == members.size();
         if (founded && !foundingRecorded) {
             foundingRecorded = true;
-            puts.add(register.put(FOUNDED, new byte[0]));
+            puts.add(register.put(FOUNDED, lastLoss));
         }
         for (Member member : members) {
-            member.announcement().ifPresent(news -> {
-                if (!news.version().equals(recorded.put(member.site(), news.version()))) {
-                    puts.add(register.put(
-                                    ANNOUNCEMENT + member.site(), news.encode().toByteArray())
-                            .thenRun(() -> member.recorded(news.version())));
+            member.toRecord().ifPresent(news -> {
+                if (!Recorded.of(news).equals(recorded.put(member.site(), Recorded.of(news)))) {
+                    puts.add(record(member, news, lastLoss));
                 }
             });
         }
@@ -124,6 +143,14 @@ final class LeaderHandoff {
             puts.add(register.put(ROLL, roll().toByteArray()));
         }
         writing = CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> record(Member member, Announcement news, byte[] loss) {
+        return register.put(ANNOUNCEMENT + member.site(), news.encode().toByteArray())
+                .thenCompose(_ -> loss.length == 0
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : register.put(ANNOUNCED_SINCE + member.site(), loss))
+                .thenRun(() -> member.recorded(news));
     }
 
     private Map<SiteId, Anchor> anchorsOfUnlistedSites(Wire.Roll roll) {

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.federation;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
@@ -50,9 +52,18 @@ final class Member {
     private volatile long termOffset;
     private long lastTermFollowed;
     private long foreignFence;
+    private Optional<Announcement> heard = Optional.empty();
+
+    /** The newer of what was heard and what is recorded. */
     private volatile Optional<Announcement> announcement = Optional.empty();
+
     private volatile Optional<Anchor> anchor = Optional.empty();
-    private volatile Optional<DataVersion> recorded = Optional.empty();
+
+    /** What the ledger had when this coordinator last led. */
+    private Optional<Announcement> recorded = Optional.empty();
+
+    /** Whether the site has compared itself with that since this coordinator took over, and has not hung up. */
+    private boolean checked;
 
     /** When the beat with the anchor was sent, until the site echoes it and so says that its log has that line. */
     private OptionalLong anchorSentAt = OptionalLong.empty();
@@ -93,6 +104,22 @@ final class Member {
         return announcement.filter(known -> known.namesAnyOf(datasets)).isPresent();
     }
 
+    /** Whether it may hold one of the datasets though its announcement shows none, so that a job must hear more before it leaves the site out. */
+    synchronized boolean mayHoldAnyOf(Set<DatasetName> datasets) {
+        return !holdsAnyOf(datasets)
+                && Stream.concat(announcement.stream(), recorded.filter(_ -> !checked).stream())
+                        .anyMatch(said -> said.namesAnyOf(datasets) || said.proposesAnyOf(datasets));
+    }
+
+    synchronized boolean isRecorded() {
+        return recorded.isPresent();
+    }
+
+    /** What the ledger should have. A site that is behind the ledger must not overwrite the proof of that. */
+    synchronized Optional<Announcement> toRecord() {
+        return heard.filter(_ -> checked || recorded.isEmpty());
+    }
+
     synchronized SiteHealth health() {
         return new SiteHealth(
                 site,
@@ -129,7 +156,10 @@ final class Member {
         if (links.get(LinkKind.MAIN) != link) {
             return false;
         }
-        announcement = Optional.of(news);
+        heard = Optional.of(news);
+        if (checked || announcement.filter(known -> isOlder(news, known)).isEmpty()) {
+            announcement = heard;
+        }
         boolean begins = session.isEmpty();
         if (begins) {
             session = Optional.of(new DictionaryMirror());
@@ -138,25 +168,43 @@ final class Member {
         return begins;
     }
 
-    /** What an earlier leader wrote down counts only where it is newer. */
-    synchronized void recall(Announcement recorded) {
-        if (announcement.filter(known -> known.logSeq() >= recorded.logSeq()).isEmpty()) {
-            announcement = Optional.of(recorded);
+    /**
+     * Takes over what an earlier leader wrote down. The site may have connected before. It gets the anchor and its last publication now,
+     * ahead of any work on the same link, and hangs up if it lacks either.
+     *
+     * @param trusted false if the ledger may have lost a later announcement
+     */
+    synchronized void recall(Optional<Announcement> stored, boolean trusted, Optional<Anchor> storedAnchor) {
+        recorded = stored;
+        checked = false;
+        announcement = stored.filter(known ->
+                        trusted && heard.map(news -> isOlder(news, known)).orElse(true))
+                .or(() -> heard);
+        anchor = storedAnchor.or(() -> anchor);
+        sendAnchor(Wire.Beat.newBuilder());
+    }
+
+    private static boolean isOlder(Announcement one, Announcement other) {
+        return Comparator.comparingLong(
+                                (Announcement each) -> each.publication().number())
+                        .thenComparingLong(Announcement::logSeq)
+                        .compare(one, other)
+                < 0;
+    }
+
+    /** That announcement is durable. The site is told at once, since its publisher waits for that. */
+    synchronized void recorded(Announcement durable) {
+        boolean awaited = recorded.isPresent() && session.isPresent();
+        recorded = Optional.of(durable);
+        if (awaited) {
+            beat(LinkKind.MAIN, confirming(Wire.Beat.newBuilder()));
         }
     }
 
-    /** That version's announcement is durable. The site is told, since it confirms no new dataset until then. */
-    void recorded(DataVersion version) {
-        recorded = Optional.of(version);
-    }
-
-    /**
-     * The site may have connected before this coordinator knew the stored anchor. It gets it now, ahead of any work on
-     * the same link, and hangs up if its log lacks that line.
-     */
-    synchronized void recall(Anchor stored) {
-        anchor = Optional.of(stored);
-        sendAnchor(Wire.Beat.newBuilder());
+    private Wire.Beat.Builder confirming(Wire.Beat.Builder beat) {
+        recorded.ifPresent(durable -> beat.setRecordedVersion(durable.version().name())
+                .setRecordedProposal(durable.publication().proposal()));
+        return beat;
     }
 
     /** A site that follows a newer leader is as good as unreachable for this one. */
@@ -164,6 +212,8 @@ final class Member {
         Anchor head = Anchor.decode(heartbeat.getLogHead());
         if (anchorSentAt.equals(OptionalLong.of(heartbeat.getEcho()))) {
             anchorSentAt = OptionalLong.empty();
+            checked = true;
+            announcement = heard.or(() -> announcement);
         }
         // Only a leader knows the stored anchor, and only a log that passes through it may move it forward.
         if (term != Hub.FOLLOWING
@@ -224,10 +274,9 @@ final class Member {
         if (session.isPresent()) {
             Wire.Beat.Builder beat =
                     Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(true);
-            recorded.filter(_ -> term != Hub.FOLLOWING).ifPresent(version -> beat.setRecordedVersion(version.name()));
             leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
                     .addVersions(version.map(DataVersion::name).orElse("")));
-            beat(LinkKind.MAIN, beat);
+            beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat));
         }
         beat(LinkKind.BULK, Wire.Beat.newBuilder());
     }
@@ -256,6 +305,7 @@ final class Member {
     private void sendAnchor(Wire.Beat.Builder beat) {
         long sentAt = Math.max(clock.nanos(), lastSentAt + 1);
         anchor.ifPresent(line -> beat.setAnchor(line.encode()));
+        recorded.ifPresent(last -> beat.setPublished(last.numbered().encode()));
         anchorSentAt = OptionalLong.of(sentAt);
         beat(LinkKind.MAIN, beat, sentAt);
     }

@@ -101,7 +101,8 @@ final class Pinning {
         return pinned;
     }
 
-    private Set<SiteId> holders() {
+    private Set<SiteId> holders() throws InterruptedException {
+        hub.awaitHolders(trips, submission.sites(), datasets);
         return hub.members().stream()
                 .filter(member -> submission.includes(member.site()) && member.holdsAnyOf(datasets))
                 .map(Member::site)

@@ -50,7 +50,8 @@ final class Roster {
             if (!lists(site)) {
                 members.computeIfAbsent(site, _ -> new Member(site, clock));
                 LOG.warn(
-                        "{} is a member and is not in \"sites\" here, so jobs on its data wait. List it here, or take it out at every coordinator. If one is down for good, list it at the other two and take it out again",
+                        "{} is a member and is not in \"sites\" here, so jobs on its data wait. List it here, or run: larkspur operator remove-site {}",
+                        site,
                         site);
             }
         }

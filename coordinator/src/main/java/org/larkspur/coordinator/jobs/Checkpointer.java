@@ -87,11 +87,15 @@ final class Checkpointer {
                         bytes.writeBytes(piece);
                     }));
             commit(pieces, bytes);
-        } catch (NotLeading e) {
-            // The next leader asks the sites again for what was not stored.
-            awaited.forEach(stored -> stored.completeExceptionally(e));
-        } finally {
             awaited.forEach(stored -> stored.complete(null));
+        } catch (RuntimeException | Error e) {
+            // The pieces that were taken are gone, so no later one may be stored. The next term asks the sites again
+            // for their replies.
+            leaderTerm.end();
+            awaited.forEach(stored -> stored.completeExceptionally(new NotLeading()));
+            if (!(e instanceof NotLeading)) {
+                throw e;
+            }
         }
     }
 

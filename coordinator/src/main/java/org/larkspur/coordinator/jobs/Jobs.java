@@ -69,6 +69,7 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
+        AttemptSeries.beginAfterALoss(ledger, leaderTerm);
         Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, waitReasons, threads);
         try {
             next.enqueue(ledger.unfinished());

@@ -52,7 +52,7 @@ public sealed interface Command {
     /**
      * Moves the ledger's clock, by no more than the time for which its writer has led, and forgets the oldest jobs.
      *
-     * @param keptMillis the leader's setting, so that all coordinators forget the same jobs
+     * @param keptMillis the longest of the coordinators' settings, as the leader knows them, so that all coordinators forget the same jobs
      */
     record Age(long millis, long keptMillis, int mostForgotten) implements Command {}
 

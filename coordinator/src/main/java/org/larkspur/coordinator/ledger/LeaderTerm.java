@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.ledger;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ public final class LeaderTerm {
     private final Semaphore room = new Semaphore(MAX_BYTES_IN_FLIGHT);
     private final Set<CompletableFuture<Void>> inFlight = ConcurrentHashMap.newKeySet();
     private volatile boolean over;
+    private volatile Duration kept;
     private CompletableFuture<Void> confirming = CompletableFuture.completedFuture(null);
     private boolean nextConfirmationWaits;
     private long lastTick = System.nanoTime();
@@ -38,6 +40,7 @@ public final class LeaderTerm {
         this.replica = replica;
         this.term = term;
         this.alone = alone;
+        this.kept = alone ? replica.retention().age() : Retention.FOR_EVER;
     }
 
     /** Greater than that of any leader term before it, even one that a lost disk has forgotten. Sites fence by it. */
@@ -98,9 +101,14 @@ public final class LeaderTerm {
         }
     }
 
-    /** Has the coordinators compare their jobs now, and not only at the first tick. */
+    /** Has the coordinators compare their jobs now, and not only at the first tick. No job is forgotten before that tick. */
     void startComparison() {
-        age(0, 0);
+        ageing = submit(new Command.Age(0, Retention.FOR_EVER.toMillis(), 0));
+    }
+
+    /** One of several coordinators forgets no job until it is told what they have agreed on. */
+    void keepJobsFor(Duration agreed) {
+        kept = agreed;
     }
 
     /** One tick at most, however far the monotonic clock has moved: keeping a job too long does no harm. */
@@ -124,7 +132,7 @@ public final class LeaderTerm {
     }
 
     private void age(long millis, int mostForgotten) {
-        ageing = submit(new Command.Age(millis, replica.retention().age().toMillis(), mostForgotten));
+        ageing = submit(new Command.Age(millis, kept.toMillis(), mostForgotten));
     }
 
     /** The files are written on another thread, since an interrupt would fail a sync. */

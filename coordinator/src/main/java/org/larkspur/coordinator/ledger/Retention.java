@@ -17,7 +17,5 @@ public record Retention(Duration age, int jobs, long bytes, int logEntries) {
     /** How often a leader moves the ledger's clock, and by how much. */
     static final Duration TICK = Duration.ofMinutes(1);
 
-    boolean hasExpired(long endedOnClock, long clock) {
-        return clock - endedOnClock > age.toMillis();
-    }
+    static final Duration FOR_EVER = Duration.ofDays(365_000);
 }

@@ -1,15 +1,13 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.larkspur.algebra.id.SiteId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lets the coordinators ask each other which sites their settings list. */
+/** Lets the coordinators ask each other for how long their settings keep an ended job. */
 public final class SiteLists {
     private static final Logger LOG = LoggerFactory.getLogger(SiteLists.class);
 
@@ -21,22 +19,24 @@ public final class SiteLists {
     }
 
     /** Until this is called, the peers get no bytes, and take that for no answer. */
-    public void show(List<String> sites) throws IOException {
-        own = LedgerEntry.JSON.writeValueAsBytes(sites);
+    void show(Duration kept) throws IOException {
+        own = LedgerEntry.JSON.writeValueAsBytes(kept.toMillis());
     }
 
     /** By the names of the peers that answer now. */
-    public Map<String, List<SiteId>> askPeers() {
-        Map<String, List<SiteId>> lists = new HashMap<>();
+    Map<String, Duration> askPeers() {
+        Map<String, Duration> answers = new HashMap<>();
         peers.forEach((name, peer) -> {
             try {
-                String[] sites = LedgerEntry.JSON.readValue(peer.call(PeerCall.SITES, new byte[0]), String[].class);
-                lists.put(name, Stream.of(sites).map(SiteId::new).toList());
+                answers.put(
+                        name,
+                        Duration.ofMillis(
+                                LedgerEntry.JSON.readValue(peer.call(PeerCall.SITES, new byte[0]), long.class)));
             } catch (IOException e) {
-                LOG.debug("{} could not be asked for its sites", name, e);
+                LOG.debug("{} could not be asked for its retention", name, e);
             }
         });
-        return lists;
+        return answers;
     }
 
     byte[] answer() {

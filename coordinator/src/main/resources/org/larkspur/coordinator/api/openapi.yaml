@@ -179,6 +179,24 @@ paths:
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/operator/sites/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    delete:
+      summary: Remove a site that the leader no longer lists, so that jobs run without its rows
+      responses:
+        "200":
+          description: The removal is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [removed]
+                properties:
+                  removed: {type: string}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
   /sign-in:
     get:
       summary: The OpenID providers whose ID tokens are accepted as bearer tokens

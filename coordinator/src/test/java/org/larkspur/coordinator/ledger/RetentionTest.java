@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
@@ -110,6 +112,41 @@ class RetentionTest {
 
             term.keepTime(System.nanoTime() + Retention.TICK.toNanos());
             await().until(() -> ledger.jobsOf(BOB, JobCursor.NEWEST, 1).isEmpty());
+        }
+    }
+
+    @Test
+    void aShorterRetentionTakesEffectOnlyOnceEveryCoordinatorHasIt() throws IOException {
+        Retention brief = new Retention(Duration.ofSeconds(30), 10_000, Long.MAX_VALUE, 4096);
+        try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, brief)) {
+            Coordinators.Node leader = cluster.leader();
+            List<Coordinators.Node> others = cluster.others(leader);
+            Ledger ledger = leader.ledger;
+            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), false);
+            var _ = term.submit(new Command.Accept(new JobId("job"), BOB, null, 1));
+            var _ = term.submit(new Command.Fail(new JobId("job"), 2));
+            try (RetentionAgreement agreement = new RetentionAgreement(leader.config, ledger)) {
+                agreement.lead(term);
+                AtomicLong now = new AtomicLong(System.nanoTime());
+                IntSupplier keptAfterATick = () -> {
+                    agreement.review();
+                    term.keepTime(now.addAndGet(Retention.TICK.toNanos()));
+                    term.confirm();
+                    return ledger.jobsOf(BOB, JobCursor.NEWEST, 1).size();
+                };
+                others.getFirst().ledger.siteLists().show(brief.age());
+                assertThat(keptAfterATick.getAsInt())
+                        .as("one has never answered")
+                        .isOne();
+                others.getLast().ledger.siteLists().show(Duration.ofDays(30));
+                assertThat(keptAfterATick.getAsInt()).as("it asks for more").isOne();
+                others.getLast().stop();
+                assertThat(keptAfterATick.getAsInt()).as("it is down").isOne();
+
+                others.getLast().start();
+                others.getLast().ledger.siteLists().show(brief.age());
+                await().atMost(Coordinators.PATIENCE).until(() -> keptAfterATick.getAsInt() == 0);
+            }
         }
     }
 

@@ -41,7 +41,8 @@ public record Announcement(
         List<Withheld> withheld,
         long logSeq,
         Optional<MaskedTerms> masked,
-        boolean needsApprovals, PublicationState publication) {
+        boolean needsApprovals,
+        PublicationState publication) {
     /** The most that a coordinator keeps of one, encoded. It fits in one entry of the ledger. */
     public static final int MAX_BYTES = 46 << 16;
 
@@ -84,15 +85,23 @@ public record Announcement(
                 withheld,
                 announcement.getLogSeq(),
                 masked,
-                announcement.getNeedsApprovals(), new PublicationState(announcement.getPublication(), announcement.getProposal(), announcement.getProposedList().stream().map(DatasetName::new).toList()));
+                announcement.getNeedsApprovals(),
+                new PublicationState(
+                        announcement.getPublication(),
+                        announcement.getProposal(),
+                        announcement.getProposedList().stream()
+                                .map(DatasetName::new)
+                                .toList()));
     }
 
     public Wire.Announcement encode() {
         Wire.Announcement.Builder announcement = Wire.Announcement.newBuilder()
                 .setVersion(version.name())
                 .setLogSeq(logSeq)
-                .setNeedsApprovals(needsApprovals).setPublication(publication.number()).setProposal(publication.proposal());
-publication.proposed().forEach(dataset -> announcement.addProposed(dataset.name()));
+                .setNeedsApprovals(needsApprovals)
+                .setPublication(publication.number())
+                .setProposal(publication.proposal());
+        publication.proposed().forEach(dataset -> announcement.addProposed(dataset.name()));
         holdings.forEach(holding -> announcement.addHoldings(encode(holding)));
         withheld.forEach(part -> announcement.addWithheld(Wire.Withheld.newBuilder()
                 .setDataset(part.dataset().name())
@@ -179,13 +188,13 @@ publication.proposed().forEach(dataset -> announcement.addProposed(dataset.name(
         return namesOf(holdings, withheld).anyMatch(datasets::contains);
     }
 
-public boolean proposesAnyOf(Set<DatasetName> datasets) {
-return publication.proposed().stream().anyMatch(datasets::contains);
-}
+    public boolean proposesAnyOf(Set<DatasetName> datasets) {
+        return publication.proposed().stream().anyMatch(datasets::contains);
+    }
 
-public NumberedVersion numbered() {
-return NumberedVersion.of(publication.number(), version, holdings);
-}
+    public NumberedVersion numbered() {
+        return NumberedVersion.of(publication.number(), version, holdings);
+    }
 
     private static Stream<DatasetName> namesOf(List<Holding> holdings, List<Withheld> withheld) {
         return Stream.concat(

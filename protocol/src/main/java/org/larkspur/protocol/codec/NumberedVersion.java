@@ -1,14 +1,15 @@
 package org.larkspur.protocol.codec;
 
-import org.larkspur.algebra.id.DataVersion;
-import java.util.Locale;
 import java.util.Collections;
-import org.larkspur.algebra.catalog.Holding;
-import java.util.Map;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.Wire;
+
 /**
  * One of a site's publications, as those who saw it remember it. The same rows always get the same version, so only the number
  * puts publications in order.
@@ -21,7 +22,11 @@ public record NumberedVersion(long number, DataVersion version, Map<String, Long
     }
 
     public static NumberedVersion of(long number, DataVersion version, List<Holding> holdings) {
-        return new NumberedVersion(number, version, holdings.stream().collect(Collectors.toMap(holding -> holding.dataset().name(), Holding::rows)));
+        return new NumberedVersion(
+                number,
+                version,
+                holdings.stream()
+                        .collect(Collectors.toMap(holding -> holding.dataset().name(), Holding::rows)));
     }
 
     public static NumberedVersion decode(Wire.NumberedVersion wire) {
@@ -29,7 +34,11 @@ public record NumberedVersion(long number, DataVersion version, Map<String, Long
     }
 
     public Wire.NumberedVersion encode() {
-        return Wire.NumberedVersion.newBuilder().setNumber(number).setVersion(version.name()).putAllRows(rows).build();
+        return Wire.NumberedVersion.newBuilder()
+                .setNumber(number)
+                .setVersion(version.name())
+                .putAllRows(rows)
+                .build();
     }
 
     /** Such as "version 5875c33d ('loans': 2,000 rows)". */

@@ -2,6 +2,7 @@ package org.larkspur.protocol.codec;
 
 import java.util.List;
 import org.larkspur.algebra.id.DatasetName;
+
 /**
  * How far a site's publications have got.
  *

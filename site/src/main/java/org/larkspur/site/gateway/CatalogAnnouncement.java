@@ -1,6 +1,5 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.protocol.codec.PublicationState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;

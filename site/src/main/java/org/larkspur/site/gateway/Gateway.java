@@ -66,7 +66,8 @@ public final class Gateway implements AutoCloseable {
         ServedJobs served = new ServedJobs(markFolder);
         this.attempts =
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
-        store.ledger().announceBy(() -> calls.values().forEach(call -> call.session().published()));
+        store.ledger()
+                .announceBy(() -> calls.values().forEach(call -> call.session().published()));
         store.onPublish(() -> served.keepOnly(store.versions()));
     }
 
@@ -110,9 +111,9 @@ public final class Gateway implements AutoCloseable {
         attempts.suspects().died(cause);
     }
 
-public boolean isConnected() {
-return calls.values().stream().anyMatch(call -> call.session().isLive());
-}
+    public boolean isConnected() {
+        return calls.values().stream().anyMatch(call -> call.session().isLive());
+    }
 
     public boolean hasJobs() {
         return attempts.any();

@@ -1,6 +1,5 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.protocol.codec.PublicationState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.MomentTables;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.OpenedScript;
@@ -44,7 +44,8 @@ final class OutgoingMessage {
         this.releases = releases;
     }
 
-    static OutgoingMessage announcement(String to, CatalogAnnouncement announcement, PublicationState publication, LogHead head) {
+    static OutgoingMessage announcement(
+            String to, CatalogAnnouncement announcement, PublicationState publication, LogHead head) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
                 .setAnnouncement(announcement.announced(head, publication).encode())
                 .build();
@@ -68,8 +69,8 @@ final class OutgoingMessage {
             long nextStep,
             LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
-        unannounced.ifPresent(
-                announcement -> opened.setPinned(announcement.announced(head, PublicationState.UNSTATED).encode()));
+        unannounced.ifPresent(announcement -> opened.setPinned(
+                announcement.announced(head, PublicationState.UNSTATED).encode()));
         byte[] reply = bytesOf(
                 stamped(purpose.stamp()).setVersion(purpose.version().name()).setOpened(opened));
         return control(

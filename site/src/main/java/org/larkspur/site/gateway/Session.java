@@ -1,8 +1,5 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.protocol.codec.NumberedVersion;
-import org.larkspur.site.store.SiteStore;
-import org.larkspur.protocol.codec.PublicationState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +22,9 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.ArgumentCodec;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.codec.OlderAnnouncements;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
@@ -34,6 +33,7 @@ import org.larkspur.site.boundary.OpenedScript;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.LenderCount;
+import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +58,7 @@ final class Session {
     private final List<LinkListener> listeners = new ArrayList<>();
     private final OlderAnnouncements<CatalogAnnouncement> older = new OlderAnnouncements<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
-private PublicationState announcedPublication = PublicationState.UNSTATED;
+    private PublicationState announcedPublication = PublicationState.UNSTATED;
     private volatile boolean admitted;
 
     Session(
@@ -128,9 +128,9 @@ private PublicationState announcedPublication = PublicationState.UNSTATED;
                     coordinator,
                     new LogHead(beat.getAnchor().getSeq(), beat.getAnchor().getHash()));
         }
-if (beat.hasPublished()) {
-site.checkPublication(NumberedVersion.decode(beat.getPublished()));
-}
+        if (beat.hasPublished()) {
+            site.checkPublication(NumberedVersion.decode(beat.getPublished()));
+        }
         if (!site.mayServe()) {
             close();
             return;
@@ -154,12 +154,12 @@ site.checkPublication(NumberedVersion.decode(beat.getPublished()));
 
     private synchronized void announce() {
         SiteStore.Current now = site.toAnnounce();
-CatalogAnnouncement current = announcementOf(now.snapshot());
+        CatalogAnnouncement current = announcementOf(now.snapshot());
         if (announced.isEmpty()) {
             LOG.info("Connected to {}", coordinator);
         }
         if (!announced.equals(Optional.of(current)) || !announcedPublication.equals(now.publication())) {
-announcedPublication = now.publication();
+            announcedPublication = now.publication();
             announced = Optional.of(current);
             outbox.post(OutgoingMessage.announcement(coordinator, current, now.publication(), site.logHead()));
         }

@@ -1,10 +1,10 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.protocol.codec.NumberedVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.MissingLine;
@@ -53,15 +53,15 @@ final class SiteStatus {
     void recordedByALeader(DataVersion version, long proposal) {
         provisional.confirm(log);
         store.ledger().recorded(version, proposal);
-}
+    }
 
-SiteStore.Current toAnnounce() {
-return store.toAnnounce();
-}
+    SiteStore.Current toAnnounce() {
+        return store.toAnnounce();
+    }
 
-void checkPublication(NumberedVersion recorded) {
-store.compareWith(recorded);
-}
+    void checkPublication(NumberedVersion recorded) {
+        store.compareWith(recorded);
+    }
 
     LogHead logHead() {
         return log.head();

@@ -1,22 +1,23 @@
 package org.larkspur.site.migration;
 
-import org.larkspur.algebra.id.DataVersion;
-import org.slf4j.Logger;
-import org.larkspur.protocol.disk.JsonFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.larkspur.site.store.VersionArchive;
+import java.util.Optional;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.Publication;
 import org.larkspur.site.store.StoreSettings;
-import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.ArrayList;
+import org.larkspur.site.store.VersionArchive;
 import org.larkspur.site.store.VersionFiles;
-import java.io.IOException;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.Files;
-import java.util.List;
-import org.larkspur.algebra.id.DatasetName;
+
 /** From format 5 to format 6, in which publications have numbers, and the list of versions and the history have checksums. */
 final class NumberPublications {
     private static final Logger LOG = LoggerFactory.getLogger(NumberPublications.class);
@@ -31,11 +32,15 @@ final class NumberPublications {
 
     static void run(StoreSettings settings) throws IOException {
         Path folder = settings.archiveFolder();
-        List<Publication> listed = read(folder.resolve(VersionFiles.LIST), Index.class).map(Index::publications).orElse(List.of());
+        List<Publication> listed = read(folder.resolve(VersionFiles.LIST), Index.class)
+                .map(Index::publications)
+                .orElse(List.of());
         if (listed.isEmpty()) {
             throw new VersionArchive(settings).noSoundList();
         }
-        List<Publication.Part> history = read(folder.resolve(VersionFiles.HISTORY), History.class).map(History::tables).orElse(List.of());
+        List<Publication.Part> history = read(folder.resolve(VersionFiles.HISTORY), History.class)
+                .map(History::tables)
+                .orElse(List.of());
         List<Publication> publications = verified(listed, history, settings);
         Files.deleteIfExists(folder.resolve("unconfirmed"));
         VersionFiles.create(folder, publications, history);
@@ -45,7 +50,8 @@ final class NumberPublications {
      * A version's name is a checksum of its datasets and tables, and the history has a second copy of the current one. So
      * damage to the list is mended from there, and can be told from a new secret, under which both copies still agree.
      */
-    private static List<Publication> verified(List<Publication> recorded, List<Publication.Part> history, StoreSettings settings) throws IOException {
+    private static List<Publication> verified(
+            List<Publication> recorded, List<Publication.Part> history, StoreSettings settings) throws IOException {
         VersionArchive archive = new VersionArchive(settings);
         Publication last = recorded.getLast();
         Map<DatasetName, Publication.Part> latest = new HashMap<>();

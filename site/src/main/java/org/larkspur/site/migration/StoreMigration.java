@@ -1,6 +1,5 @@
 package org.larkspur.site.migration;
 
-import org.larkspur.site.store.VersionFiles;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -13,7 +12,7 @@ import org.larkspur.site.store.SegmentId;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.site.store.UnlistedTable;
-import org.larkspur.site.store.VersionArchive;
+import org.larkspur.site.store.VersionFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +26,9 @@ public final class StoreMigration {
     /** Formats 1 to 3 do not state themselves. */
     private static final int UNSTATED = 3;
 
-    private static final List<Step> STEPS =
-            List.of(new Step(5, (settings, sourceDir) -> new TablesIntoSegments(settings, sourceDir).run()), new Step(6, (settings, _) -> NumberPublications.run(settings)));
+    private static final List<Step> STEPS = List.of(
+            new Step(5, (settings, sourceDir) -> new TablesIntoSegments(settings, sourceDir).run()),
+            new Step(6, (settings, _) -> NumberPublications.run(settings)));
 
     private record Step(int reaches, Action action) {}
 
@@ -70,7 +70,7 @@ public final class StoreMigration {
         }
         Path history = list.resolveSibling(VersionFiles.HISTORY);
         int listed = formatOf(list);
-VersionFiles.requireKnownFormat(list, listed);
+        VersionFiles.requireKnownFormat(list, listed);
         int format = Files.notExists(history) ? listed : Math.min(listed, formatOf(history));
         for (Step step : STEPS) {
             if (format < step.reaches()) {
@@ -80,13 +80,13 @@ VersionFiles.requireKnownFormat(list, listed);
         }
     }
 
-/** A file that does not parse is left to the last step, which does without it or names it. */
-static int formatOf(Path file) throws IOException {
-byte[] content = Files.readAllBytes(file);
-try {
-return JsonFile.parse(content, ObjectNode.class).path("format").asInt(UNSTATED);
-} catch (IOException _) {
-return VersionFiles.FORMAT - 1;
-}
-}
+    /** A file that does not parse is left to the last step, which does without it or names it. */
+    static int formatOf(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        try {
+            return JsonFile.parse(content, ObjectNode.class).path("format").asInt(UNSTATED);
+        } catch (IOException _) {
+            return VersionFiles.FORMAT - 1;
+        }
+    }
 }

@@ -1,6 +1,5 @@
 package org.larkspur.site.migration;
 
-import org.larkspur.site.store.VersionFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,6 +32,7 @@ import org.larkspur.site.store.SegmentId;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.site.store.TableId;
 import org.larkspur.site.store.VersionArchive;
+import org.larkspur.site.store.VersionFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,14 +1,15 @@
 package org.larkspur.site.store;
 
-import org.larkspur.protocol.disk.JsonFile;
-import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.larkspur.algebra.Sha256;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.protocol.disk.JsonFile;
+
 /** A JSON object that states the store's format, and ends in a hash of the rest. */
 final class CheckedJson {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -20,7 +21,8 @@ final class CheckedJson {
     static byte[] encode(Object value) {
         ObjectNode json = JSON.createObjectNode().put(FORMAT, VersionFiles.FORMAT);
         json.setAll(JSON.<ObjectNode>valueToTree(value));
-        return (json.put(CHECKSUM, Sha256.hex(json.toString())).toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8);
+        return (json.put(CHECKSUM, Sha256.hex(json.toString())).toPrettyString() + "\n")
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     /**

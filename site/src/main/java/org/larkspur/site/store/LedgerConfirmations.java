@@ -1,18 +1,19 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.id.DataVersion;
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Optional;
-import org.larkspur.protocol.codec.PublicationState;
-import java.io.InterruptedIOException;
-import org.larkspur.site.source.ImportException;
-import java.io.IOException;
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.protocol.codec.PublicationState;
+import org.larkspur.site.source.ImportException;
+
 /**
  * What the coordinators' ledger is known to have of the site's publications. A job waits only for the sites that the ledger shows to hold
  * its datasets, so the site proposes a new dataset first, and serves it only once the ledger has the proposal.
@@ -60,7 +61,9 @@ public final class LedgerConfirmations {
         }
         announce();
         if (!awaitUntil(() -> recordedProposal == proposal, patience.orElseThrow())) {
-            throw new ImportException("nothing was published, since no leading coordinator has confirmed its new datasets %s, and jobs on them could have run without this site's rows. Publish the folder again once the site can reach the coordinators".formatted(datasets));
+            throw new ImportException(
+                    "nothing was published, since no leading coordinator has confirmed its new datasets %s, and jobs on them could have run without this site's rows. Publish the folder again once the site can reach the coordinators"
+                            .formatted(datasets));
         }
     }
 

@@ -2,10 +2,11 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.function.Predicate;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.larkspur.protocol.codec.NumberedVersion;
+
 /**
  * The latest publication that one of the site's disks or the ledger has seen, and that the site's own record lacks. Until the site has
  * those very rows again, or its operator has given them up, it serves nothing and deletes nothing.
@@ -22,7 +23,8 @@ final class MissedPublication {
 
     /** Waits for no disk, and returns whether this is news. */
     synchronized boolean compareWith(NumberedVersion seen) {
-        if (files.record().follows(seen) || missed.filter(known -> known.number() >= seen.number()).isPresent()) {
+        if (files.record().follows(seen)
+                || missed.filter(known -> known.number() >= seen.number()).isPresent()) {
             return false;
         }
         missed = Optional.of(seen);
@@ -37,8 +39,13 @@ final class MissedPublication {
     Optional<String> complaint() {
         NumberedVersion own = files.record().latest();
         return get().filter(seen -> !seen.version().equals(own.version()))
-                .map(seen -> "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again. To go on without them, run: touch %s"
-                        .formatted(seen.describe(), folder.resolve(VersionFiles.LIST), own.describe(), consentTo(seen)));
+                .map(seen ->
+                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again. To go on without them, run: touch %s"
+                                .formatted(
+                                        seen.describe(),
+                                        folder.resolve(VersionFiles.LIST),
+                                        own.describe(),
+                                        consentTo(seen)));
     }
 
     /** Writes down that the publication is missed, or that it no longer is. Only for the thread that may change the disks. */

@@ -1,24 +1,23 @@
 package org.larkspur.site.store;
 
-import org.larkspur.site.source.ImportException;
-import java.util.stream.Stream;
-import org.larkspur.protocol.codec.NumberedVersion;
-import org.larkspur.protocol.codec.PublicationState;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.protocol.codec.NumberedVersion;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.source.StrayFiles;
@@ -35,8 +34,8 @@ public final class SiteStore implements AutoCloseable {
     private final StoreSettings settings;
 
     private final TableDirectory directory;
-private final VersionFiles files;
-private final MissedPublication missed;
+    private final VersionFiles files;
+    private final MissedPublication missed;
     private final VersionArchive archive;
     private final TableImporter importer;
     private final TableRestorer restorer;
@@ -48,11 +47,11 @@ private final MissedPublication missed;
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
-private final LedgerConfirmations ledger = new LedgerConfirmations();
+    private final LedgerConfirmations ledger = new LedgerConfirmations();
     private boolean closed;
 
-/** What the site announces. */
-public record Current(Snapshot snapshot, PublicationState publication) {}
+    /** What the site announces. */
+    public record Current(Snapshot snapshot, PublicationState publication) {}
 
     private interface Delivery {
         List<Part> to(TableImporter importer) throws IOException;
@@ -82,10 +81,10 @@ public record Current(Snapshot snapshot, PublicationState publication) {}
             throws IOException {
         SiteStore store = new SiteStore(settings);
         try {
-if (!store.recover(spares)) {
-store.publishFirst(firstVersion, unlisted);
-}
-store.behind().ifPresent(LOG::error);
+            if (!store.recover(spares)) {
+                store.publishFirst(firstVersion, unlisted);
+            }
+            store.behind().ifPresent(LOG::error);
             return store;
         } catch (IOException | RuntimeException e) {
             store.close();
@@ -93,40 +92,42 @@ store.behind().ifPresent(LOG::error);
         }
     }
 
-/** @return false if the site is new, or starts anew and its state disk does not have all that it last published */
-private boolean recover(Optional<Path> spares) throws IOException {
-boolean anew = !hasPublished(settings.archiveFolder());
-List<Publication> recorded = archive.publications();
-if (recorded.isEmpty() && !anew) {
-throw archive.noSoundList();
-}
-files.seen().forEach(missed::compareWith);
-if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
-try {
-recorder.recover(recorded, spares);
-recorder.catchUp();
-recorder.tidy(true);
-return true;
-} catch (ImportException e) {
-if (!anew) {
-throw e;
-}
-LOG.warn("state_dir does not have all of the last version, so source_dir is imported");
-}
-}
-files.forget();
-files.seen().forEach(missed::compareWith);
-return false;
-}
+    /** @return false if the site is new, or starts anew and its state disk does not have all that it last published */
+    private boolean recover(Optional<Path> spares) throws IOException {
+        boolean anew = !hasPublished(settings.archiveFolder());
+        List<Publication> recorded = archive.publications();
+        if (recorded.isEmpty() && !anew) {
+            throw archive.noSoundList();
+        }
+        files.seen().forEach(missed::compareWith);
+        if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
+            try {
+                recorder.recover(recorded, spares);
+                recorder.catchUp();
+                recorder.tidy(true);
+                return true;
+            } catch (ImportException e) {
+                if (!anew) {
+                    throw e;
+                }
+                LOG.warn("state_dir does not have all of the last version, so source_dir is imported");
+            }
+        }
+        files.forget();
+        files.seen().forEach(missed::compareWith);
+        return false;
+    }
 
-public static boolean hasPublished(Path archiveFolder) {
-return !Stream.of(VersionFiles.LIST, VersionFiles.HISTORY).map(archiveFolder::resolve).allMatch(Files::notExists);
-}
+    public static boolean hasPublished(Path archiveFolder) {
+        return !Stream.of(VersionFiles.LIST, VersionFiles.HISTORY)
+                .map(archiveFolder::resolve)
+                .allMatch(Files::notExists);
+    }
 
-/** Frees the room that an import took when the site was killed. */
-public static void deleteDrafts(StoreSettings settings) throws IOException {
-TableDirectory.deleteDrafts(settings.folder());
-}
+    /** Frees the room that an import took when the site was killed. */
+    public static void deleteDrafts(StoreSettings settings) throws IOException {
+        TableDirectory.deleteDrafts(settings.folder());
+    }
 
     /** How many tables a site remembers having published, without opening its store. */
     public static long tablesPublished(Path archiveFolder) throws IOException {
@@ -141,8 +142,8 @@ TableDirectory.deleteDrafts(settings.folder());
 
         this.directory = new TableDirectory(settings.folder(), settings.keyDigestSecret());
         this.files = new VersionFiles(settings);
-this.missed = new MissedPublication(files, settings.archiveFolder());
-this.archive = new VersionArchive(settings.archiveFolder(), files);
+        this.missed = new MissedPublication(files, settings.archiveFolder());
+        this.archive = new VersionArchive(settings.archiveFolder(), files);
         this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
@@ -171,6 +172,18 @@ this.archive = new VersionArchive(settings.archiveFolder(), files);
                 .findAny()
                 .orElseThrow();
         List<Segment> segments = directory.listOf(part.table()).orElseThrow().segments();
+        long start = 0;
+        for (Segment segment : segments) {
+            if (start < firstRow + rows && start + segment.rows() > firstRow && !archive.holdsFingerprints(segment)) {
+                disks.lock();
+                try {
+                    restorer.fingerprintsOf(List.of(segment), dataset);
+                } finally {
+                    disks.unlock();
+                }
+            }
+            start += segment.rows();
+        }
         return Fingerprints.digest(
                 archive.fingerprints(segments), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
     }
@@ -210,27 +223,35 @@ this.archive = new VersionArchive(settings.archiveFolder(), files);
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, drops, false);
+        return publishFolder(folder, importer -> importer.next(folder), drops, false);
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
     public Published append(Path folder) throws IOException {
-        return publishFolder(folder, DroppedRows.REFUSE, true);
+        return append(folder, RepeatedRows.REFUSE);
     }
 
-    private Published publishFolder(Path folder, DroppedRows drops, boolean append) throws IOException {
+    public Published append(Path folder, RepeatedRows repeats) throws IOException {
+        return publishFolder(
+                folder,
+                _ -> appender.append(folder, versions.publications().getLast(), repeats),
+                DroppedRows.REFUSE,
+                true);
+    }
+
+    private Published publishFolder(Path folder, Delivery delivery, DroppedRows drops, boolean append)
+            throws IOException {
         disks.lock();
         try {
             Publication served = versions.publications().getLast();
             Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
-for (Part part : served.parts()) {
-restorer.mendSchema(part);
-}
+            for (Part part : served.parts()) {
+                restorer.mendSchema(part);
+            }
             archive.requireSchemas(served, delivered, folder);
-            List<DatasetChange> changes =
-                    publish(importer -> append ? appender.append(folder, served) : importer.next(folder), drops);
+            List<DatasetChange> changes = publish(delivery, drops);
             return Published.of(current().version(), changes, delivered, strays, append);
         } finally {
             disks.unlock();
@@ -247,32 +268,32 @@ restorer.mendSchema(part);
         }
     }
 
-public LedgerConfirmations ledger() {
-return ledger;
-}
+    public LedgerConfirmations ledger() {
+        return ledger;
+    }
 
-public Current toAnnounce() {
-return ledger.describe(versions);
-}
+    public Current toAnnounce() {
+        return ledger.describe(versions);
+    }
 
-/** Takes note of a publication that the ledger has. Waits for no publisher. */
-public void compareWith(NumberedVersion recorded) {
-if (missed.compareWith(recorded)) {
-behind().ifPresent(LOG::error);
-if (disks.tryLock()) {
-try {
-catchUp();
-} finally {
-disks.unlock();
-}
-}
-}
-}
+    /** Takes note of a publication that the ledger has. Waits for no publisher. */
+    public void compareWith(NumberedVersion recorded) {
+        if (missed.compareWith(recorded)) {
+            behind().ifPresent(LOG::error);
+            if (disks.tryLock()) {
+                try {
+                    catchUp();
+                } finally {
+                    disks.unlock();
+                }
+            }
+        }
+    }
 
-/** If the site lacks rows that it has published: which, and what to do. It must then serve nothing. */
-public Optional<String> behind() {
-return missed.complaint();
-}
+    /** If the site lacks rows that it has published: which, and what to do. It must then serve nothing. */
+    public Optional<String> behind() {
+        return missed.complaint();
+    }
 
     /**
      * False once a table has been tampered with or has failed a checksum. The store must then be opened anew, which
@@ -289,11 +310,11 @@ return missed.complaint();
         }
         try {
             if (!closed && intact()) {
-catchUp();
-if (behind().isEmpty()) {
-files.mend();
-recorder.tidy(versions.retireUnpinned());
-}
+                catchUp();
+                if (behind().isEmpty()) {
+                    files.mend();
+                    recorder.tidy(versions.retireUnpinned());
+                }
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);
                 restorer.scrubCopies(versions.parts(), scrubBytes);
@@ -332,20 +353,25 @@ recorder.tidy(versions.retireUnpinned());
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
                     .prepare(versions, delivery.to(importer), drops);
             Publication next = ready.publication();
-if (!served.isEmpty()) {
-catchUp();
-// A site that is behind talks to no coordinator. It may only publish again what the ledger or its disks have seen.
-Set<String> seen = missed.get().map(lost -> lost.rows().keySet()).orElse(Set.of());
-ledger.propose(next.parts().stream().map(Part::dataset).filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name())).toList());
-}
-recorder.commit(next);
-catchUp();
+            if (!served.isEmpty()) {
+                catchUp();
+                // A site that is behind talks to no coordinator. It may only publish again what the ledger or its disks
+                // have seen.
+                Set<String> seen =
+                        missed.get().map(lost -> lost.rows().keySet()).orElse(Set.of());
+                ledger.propose(next.parts().stream()
+                        .map(Part::dataset)
+                        .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
+                        .toList());
+            }
+            recorder.commit(next);
+            catchUp();
             listeners.forEach(Runnable::run);
             return ready.changes();
         } finally {
             try {
                 if (!closed) {
-ledger.endProposal();
+                    ledger.endProposal();
                     recorder.tidy(true);
                 }
             } finally {
@@ -354,9 +380,9 @@ ledger.endProposal();
         }
     }
 
-private void catchUp() {
-if (!closed && recorder.catchUp()) {
-ledger.announce();
-}
-}
+    private void catchUp() {
+        if (!closed && recorder.catchUp()) {
+            ledger.announce();
+        }
+    }
 }

@@ -1,8 +1,8 @@
 package org.larkspur.site.store;
 
-import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.larkspur.algebra.id.SiteId;
 
@@ -22,9 +22,17 @@ public record StoreSettings(
         Secret keyDigestSecret,
         Secret siteSecret,
         IntSupplier threshold,
-        Duration grace, List<Path> logFolders) {
-/** For a store that has no boundary log beside it. */
-public StoreSettings(SiteId site, Path folder, Path archiveFolder, Secret keyDigestSecret, Secret siteSecret, IntSupplier threshold, Duration grace) {
-this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of());
-}
+        Duration grace,
+        List<Path> logFolders) {
+    /** For a store that has no boundary log beside it. */
+    public StoreSettings(
+            SiteId site,
+            Path folder,
+            Path archiveFolder,
+            Secret keyDigestSecret,
+            Secret siteSecret,
+            IntSupplier threshold,
+            Duration grace) {
+        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of());
+    }
 }

@@ -30,7 +30,7 @@ record TableAppender(
     private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
 
     /** @return for each dataset in the folder, its table with the folder's rows */
-    List<Part> append(Path folder, Publication served) throws IOException {
+    List<Part> append(Path folder, Publication served, RepeatedRows repeats) throws IOException {
         Map<DatasetName, Path> files = SourceFiles.in(folder);
         for (Map.Entry<DatasetName, Path> file : files.entrySet()) {
             if (served.part(file.getKey()).isEmpty()) {
@@ -55,41 +55,21 @@ record TableAppender(
         }
         List<Part> parts = new ArrayList<>();
         for (Addition addition : additions) {
-            if (addition.isAmbiguousAmong(additions)) {
+            boolean keyed = addition.old().hasKeys();
+            if (addition.seen() && !keyed && repeats == RepeatedRows.REFUSE) {
                 DatasetName dataset = addition.served().dataset();
                 throw new ImportException(
-                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. To add them once more, put them in one folder with the new rows of a dataset that they line up with, or %s"
-                                        .formatted(dataset, WHOLE))
+                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. If they are new rows with the same values, append the folder again with %s"
+                                        .formatted(dataset, RepeatedRows.FLAG))
                         .in(files.get(dataset));
             }
-            parts.add(addition.isRepeatedAmong(additions) ? addition.served() : append(addition));
+            parts.add(addition.seen() && keyed ? addition.served() : append(addition));
         }
         return parts;
     }
 
     /** @param seen whether the dataset has had these very rows added before */
-    private record Addition(Part served, Part added, SegmentedTable old, SegmentedTable fresh, boolean seen) {
-        /**
-         * Datasets without keys are joined by position, and two months may have the same labels. So rows that were seen are new
-         * after all, if only with them the dataset is as long as another that comes with as many.
-         */
-        boolean isRepeatedAmong(List<Addition> folder) {
-            return seen && (old.hasKeys() || folder.stream().noneMatch(this::lagsBehind));
-        }
-
-        /** Rows without keys that were seen are surely old only if another dataset in the folder is catching up with them. */
-        boolean isAmbiguousAmong(List<Addition> folder) {
-            return !old.hasKeys()
-                    && isRepeatedAmong(folder)
-                    && folder.stream().noneMatch(other -> !other.old.hasKeys() && other.lagsBehind(this));
-        }
-
-        private boolean lagsBehind(Addition other) {
-            return !other.old.hasKeys()
-                    && other.fresh.rows() == fresh.rows()
-                    && other.old.rows() == old.rows() + (other.seen ? fresh.rows() : 0);
-        }
-    }
+    private record Addition(Part served, Part added, SegmentedTable old, SegmentedTable fresh, boolean seen) {}
 
     private Addition checked(Part served, Part added) throws IOException {
         SegmentedTable old = directory.table(served.table());

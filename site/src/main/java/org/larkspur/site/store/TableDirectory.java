@@ -42,22 +42,22 @@ final class TableDirectory implements AutoCloseable {
         this.lists = folder.resolve("lists");
         this.drafts = folder.resolve("drafts");
         this.secretMark = KeyTally.markOf(keySecret);
-deleteDrafts(folder);
-}
+        deleteDrafts(folder);
+    }
 
-/** A site that fails again and again while it starts must not fill its disk. */
-static void deleteDrafts(Path folder) throws IOException {
-OrphanedFiles.delete(folder.resolve("drafts"), Set.of());
-}
+    /** A site that fails again and again while it starts must not fill its disk. */
+    static void deleteDrafts(Path folder) throws IOException {
+        OrphanedFiles.delete(folder.resolve("drafts"), Set.of());
+    }
 
-/** Among the lists, where a release that does not keep it up to date deletes it. */
-static Path recordIn(Path folder) {
-return folder.resolve("lists").resolve("versions.json");
-}
+    /** Among the lists, where a release that does not keep it up to date deletes it. */
+    static Path recordIn(Path folder) {
+        return folder.resolve("lists").resolve("versions.json");
+    }
 
-Path schema(String name) {
-return lists.resolve(name + ".schema");
-}
+    Path schema(String name) {
+        return lists.resolve(name + ".schema");
+    }
 
     /** Empty unless the segment is here, whole. */
     Optional<TableFile> find(SegmentId id) {
@@ -143,9 +143,9 @@ return lists.resolve(name + ".schema");
         Set<TableId> ids = wanted.stream().map(SegmentList::id).collect(Collectors.toSet());
         listed.keySet().retainAll(ids);
         Set<Path> kept = new HashSet<>(Set.of(recordIn(lists.getParent())));
-ids.forEach(id -> kept.add(pathOf(id)));
-parts.forEach(part -> kept.add(schema(part.schema())));
-OrphanedFiles.delete(lists, kept);
+        ids.forEach(id -> kept.add(pathOf(id)));
+        parts.forEach(part -> kept.add(schema(part.schema())));
+        OrphanedFiles.delete(lists, kept);
         OrphanedFiles.delete(tables, segments.stream().map(this::pathOf).collect(Collectors.toSet()));
         OrphanedFiles.delete(drafts, Set.of());
     }

@@ -159,9 +159,9 @@ final class TableImporter {
                         .isPresent();
     }
 
-private Optional<Part> served(DatasetName dataset) {
-return archive.publications().reversed().stream().findFirst().flatMap(current -> current.part(dataset));
-}
+    private Optional<Part> served(DatasetName dataset) {
+        return archive.publications().reversed().stream().findFirst().flatMap(current -> current.part(dataset));
+    }
 
     private SegmentedTable tableOf(Part part) {
         return directory.table(part.table());

@@ -51,9 +51,9 @@ final class TableRestorer {
                 .sum());
         InParallel.each(lacking, id -> archive.keepCopy(id, directory.pathOf(id)));
         archive.sync();
-for (Part part : delivered) {
-mendSchema(part);
-}
+        for (Part part : delivered) {
+            mendSchema(part);
+        }
     }
 
     /** Whether the segment's fingerprints are sound, after writing them again from its rows if need be. */
@@ -228,13 +228,16 @@ mendSchema(part);
             archive.keep(list);
             mendSchema(part);
         } catch (IOException e) {
-            LOG.error("The schema or the list of the segments of '{}' has only one copy for now: {}", part.dataset(), e.toString());
+            LOG.error(
+                    "The schema or the list of the segments of '{}' has only one copy for now: {}",
+                    part.dataset(),
+                    e.toString());
         }
     }
 
-void mendSchema(Part part) throws IOException {
-archive.mendSchema(part.schema(), directory.schema(part.schema()));
-}
+    void mendSchema(Part part) throws IOException {
+        archive.mendSchema(part.schema(), directory.schema(part.schema()));
+    }
 
     private boolean isWhole(Segment segment) {
         return directory.find(segment.id()).isPresent() && Files.exists(archive.fingerprints(segment.id()));

@@ -6,10 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -19,12 +17,9 @@ import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.Durable;
-import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The store's part of the mark disk: for the versions that jobs may still use, a copy of each segment, their schemas and their rows' fingerprints. */
 public final class VersionArchive {
@@ -62,8 +57,9 @@ public final class VersionArchive {
     /** For a site that has published, and has no sound record of what. */
     public IOException noSoundList() {
         Path list = folder.resolve(VersionFiles.LIST);
-        return new IOException("%s is %s and has no sound copy, so the site does not know which data it last published. To go on, %s"
-                .formatted(list, Files.exists(list) ? "damaged" : "lost", howToStartAnew()));
+        return new IOException(
+                "%s is %s and has no sound copy, so the site does not know which data it last published. To go on, %s"
+                        .formatted(list, Files.exists(list) ? "damaged" : "lost", howToStartAnew()));
     }
 
     public ImportException cannotRebuild(DataVersion version, ImportException cause) {
@@ -99,8 +95,7 @@ public final class VersionArchive {
 
     private void requireSchema(Publication.Part served, Path folder) throws IOException {
         Path kept = schema(served.schema());
-        if (!served.needsCopy()
-                || isSchema(kept, served.schema())) {
+        if (!served.needsCopy() || isSchema(kept, served.schema())) {
             return;
         }
         if (!SchemaFile.isIn(folder, served.dataset().name())) {
@@ -111,21 +106,21 @@ public final class VersionArchive {
         Files.deleteIfExists(kept);
     }
 
-/** Makes whichever of a schema's two files is lost or damaged again from the other. */
-void mendSchema(String name, Path copy) throws IOException {
-boolean here = isSchema(schema(name), name);
-if (here != isSchema(copy, name)) {
-Durable.copy(here ? schema(name) : copy, here ? copy : schema(name));
-}
-}
+    /** Makes whichever of a schema's two files is lost or damaged again from the other. */
+    void mendSchema(String name, Path copy) throws IOException {
+        boolean here = isSchema(schema(name), name);
+        if (here != isSchema(copy, name)) {
+            Durable.copy(here ? schema(name) : copy, here ? copy : schema(name));
+        }
+    }
 
-private static boolean isSchema(Path file, String name) {
-try {
-return Sha256.hex(Files.readAllBytes(file)).equals(name);
-} catch (IOException _) {
-return false;
-}
-}
+    private static boolean isSchema(Path file, String name) {
+        try {
+            return Sha256.hex(Files.readAllBytes(file)).equals(name);
+        } catch (IOException _) {
+            return false;
+        }
+    }
 
     /** Whether the segment has a copy here, of which every block passes its checksums. */
     boolean holds(SegmentId segment) {

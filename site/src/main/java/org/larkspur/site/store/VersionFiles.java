@@ -1,19 +1,20 @@
 package org.larkspur.site.store;
 
-import org.slf4j.Logger;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import org.larkspur.protocol.disk.Durable;
-import java.util.ArrayList;
 import java.io.IOException;
-import java.util.HashSet;
-import org.slf4j.LoggerFactory;
 import java.nio.file.Files;
-import java.util.List;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import org.larkspur.protocol.codec.NumberedVersion;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.larkspur.protocol.codec.NumberedVersion;
+import org.larkspur.protocol.disk.Durable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Keeps the {@link VersionRecord} in three files: the list and the history on the mark disk, and a copy on the state disk. Of those that
  * are sound, the one with the highest number counts. The list leaves out the tables of versions that are gone. Beside each copy of the
@@ -41,7 +42,9 @@ public final class VersionFiles {
         list = settings.archiveFolder().resolve(LIST);
         history = settings.archiveFolder().resolve(HISTORY);
         stateCopy = TableDirectory.recordIn(settings.folder());
-        witnesses = settings.logFolders().stream().map(folder -> folder.resolve(WITNESS)).toList();
+        witnesses = settings.logFolders().stream()
+                .map(folder -> folder.resolve(WITNESS))
+                .toList();
 
         List<VersionRecord> sound = read(List.of(list, history), VersionRecord.class);
         boolean onMarkDisk = !sound.isEmpty();
@@ -62,14 +65,18 @@ public final class VersionFiles {
     }
 
     /** Numbers the last of these publications 1, in one write. */
-    public static void create(Path archiveFolder, List<Publication> publications, List<Publication.Part> tables) throws IOException {
+    public static void create(Path archiveFolder, List<Publication> publications, List<Publication.Part> tables)
+            throws IOException {
         NumberedVersion first = new NumberedVersion(1, publications.getLast().version(), Map.of());
-        Durable.write(archiveFolder.resolve(HISTORY), CheckedJson.encode(new VersionRecord(first, List.of(), List.of(), publications, tables)));
+        Durable.write(
+                archiveFolder.resolve(HISTORY),
+                CheckedJson.encode(new VersionRecord(first, List.of(), List.of(), publications, tables)));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {
         if (format > FORMAT) {
-            throw new IOException("%s has format %d, and this release knows none beyond %d. Start the later release".formatted(file, format, FORMAT));
+            throw new IOException("%s has format %d, and this release knows none beyond %d. Start the later release"
+                    .formatted(file, format, FORMAT));
         }
     }
 
@@ -92,20 +99,30 @@ public final class VersionFiles {
      * would serve it, so it stands.
      */
     void publish(VersionRecord next) throws IOException {
+        // The state disk comes first, since at a site that starts anew it may have a higher number.
+        List<Path> files = List.of(stateCopy, list, history);
         List<Path> written = new ArrayList<>();
         try {
             Durable.createFolder(stateCopy.getParent());
-            for (Path file : List.of(stateCopy, list, history)) {
+            for (Path file : files) {
                 written.add(file);
                 write(file, next);
             }
         } catch (IOException e) {
-            if (record.publications().isEmpty() || written.stream().allMatch(this::mend)) {
+            if (record.publications().isEmpty()) {
                 throw e;
             }
-            LOG.warn("Version {} stands, though not every disk has it yet: {}", next.latest().version(), e.toString());
+            written.forEach(this::mend);
+            if (written.stream().noneMatch(file -> holds(file, contentOf(file, next)))) {
+                throw e;
+            }
+            LOG.warn(
+                    "Version {} stands, though not every disk has it yet: {}",
+                    next.latest().version(),
+                    e.toString());
         }
         record = next;
+        mend(stateCopy);
         witnesses.forEach(this::mend);
     }
 
@@ -119,7 +136,9 @@ public final class VersionFiles {
 
     /** Writes again each copy that is lost, old or damaged. */
     void mend() {
-        Stream.concat(Stream.of(list, history, stateCopy), List.copyOf(unwritable).stream()).distinct().forEach(this::mend);
+        Stream.concat(Stream.of(list, history, stateCopy), List.copyOf(unwritable).stream())
+                .distinct()
+                .forEach(this::mend);
     }
 
     private boolean mend(Path file) {
@@ -136,10 +155,17 @@ public final class VersionFiles {
     }
 
     private void write(Path file, VersionRecord value) throws IOException {
-        byte[] content = CheckedJson.encode(witnesses.contains(file) ? value.missed().stream().findAny().orElse(value.latest()) : file.equals(list) ? value.withTables(List.of()) : value);
+        byte[] content = contentOf(file, value);
         if (!holds(file, content)) {
             Durable.write(file, content);
         }
+    }
+
+    private byte[] contentOf(Path file, VersionRecord value) {
+        if (witnesses.contains(file)) {
+            return CheckedJson.encode(value.missed().stream().findAny().orElse(value.latest()));
+        }
+        return CheckedJson.encode(file.equals(list) ? value.withTables(List.of()) : value);
     }
 
     private static boolean holds(Path file, byte[] content) {
@@ -160,7 +186,8 @@ public final class VersionFiles {
 
     private static VersionRecord merged(List<VersionRecord> copies) {
         VersionRecord newest = newest(copies.stream());
-        VersionRecord whole = newest(copies.stream().filter(copy -> !copy.tables().isEmpty()));
+        VersionRecord whole =
+                newest(copies.stream().filter(copy -> !copy.tables().isEmpty()));
         VersionRecord merged = newest.withTables(whole.tables());
         if (whole.latest().number() < newest.latest().number()) {
             for (Publication publication : newest.publications()) {
@@ -171,6 +198,8 @@ public final class VersionFiles {
     }
 
     private static VersionRecord newest(Stream<VersionRecord> copies) {
-        return copies.reduce(VersionRecord.EMPTY, (best, copy) -> copy.latest().number() > best.latest().number() ? copy : best);
+        return copies.reduce(
+                VersionRecord.EMPTY,
+                (best, copy) -> copy.latest().number() > best.latest().number() ? copy : best);
     }
 }

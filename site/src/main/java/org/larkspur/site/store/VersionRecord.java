@@ -1,12 +1,13 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.id.DataVersion;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Optional;
-import org.larkspur.protocol.codec.NumberedVersion;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.codec.NumberedVersion;
+
 /**
  * All that a site knows of what it has published.
  *
@@ -15,8 +16,14 @@ import java.util.ArrayList;
  * @param publications those that jobs may still use, oldest first
  * @param tables those that were published lately, served or not, each dataset's latest first
  */
-record VersionRecord(NumberedVersion latest, List<String> earlier, List<NumberedVersion> missed, List<Publication> publications, List<Publication.Part> tables) {
-    static final VersionRecord EMPTY = new VersionRecord(new NumberedVersion(0, new DataVersion("none"), Map.of()), List.of(), List.of(), List.of(), List.of());
+record VersionRecord(
+        NumberedVersion latest,
+        List<String> earlier,
+        List<NumberedVersion> missed,
+        List<Publication> publications,
+        List<Publication.Part> tables) {
+    static final VersionRecord EMPTY = new VersionRecord(
+            new NumberedVersion(0, new DataVersion("none"), Map.of()), List.of(), List.of(), List.of(), List.of());
 
     /** Each costs 16 bytes a row. */
     private static final int TABLES_REMEMBERED_PER_DATASET = 12;
@@ -29,21 +36,32 @@ record VersionRecord(NumberedVersion latest, List<String> earlier, List<Numbered
         if (back <= 0) {
             return back == 0 && latest.version().equals(seen.version());
         }
-        return back > earlier.size() || earlier.get((int) back - 1).equals(seen.version().name());
+        return back > earlier.size()
+                || earlier.get((int) back - 1).equals(seen.version().name());
     }
 
     /** @param served ends with the snapshot's publication, which takes the next number unless it is current already */
     VersionRecord serving(List<Publication> served, Snapshot current) {
         boolean same = current.version().equals(latest.version());
-        List<String> before = same ? earlier : Stream.concat(Stream.of(latest.version().name()), earlier.stream()).limit(PUBLICATIONS_REMEMBERED).toList();
-        NumberedVersion numbered = NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), current.holdings());
+        List<String> before = same
+                ? earlier
+                : Stream.concat(Stream.of(latest.version().name()), earlier.stream())
+                        .limit(PUBLICATIONS_REMEMBERED)
+                        .toList();
+        NumberedVersion numbered =
+                NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), current.holdings());
         return new VersionRecord(numbered, before, missed, served, tables).remembering(served.getLast());
     }
 
     /** The same version under a number that follows that publication, and all before it. */
     VersionRecord superseding(NumberedVersion seen) {
         long number = Math.max(latest.number(), seen.number()) + 1;
-        return new VersionRecord(new NumberedVersion(number, latest.version(), latest.rows()), List.of(), List.of(), publications, tables);
+        return new VersionRecord(
+                new NumberedVersion(number, latest.version(), latest.rows()),
+                List.of(),
+                List.of(),
+                publications,
+                tables);
     }
 
     VersionRecord missing(Optional<NumberedVersion> seen) {
@@ -63,7 +81,8 @@ record VersionRecord(NumberedVersion latest, List<String> earlier, List<Numbered
         for (Publication.Part part : publication.parts()) {
             history.add(part);
             tables.stream()
-                    .filter(old -> old.dataset().equals(part.dataset()) && !old.table().equals(part.table()))
+                    .filter(old ->
+                            old.dataset().equals(part.dataset()) && !old.table().equals(part.table()))
                     .limit(TABLES_REMEMBERED_PER_DATASET - 1)
                     .forEach(history::add);
         }

@@ -20,8 +20,8 @@ final class VersionRecorder {
     private final VersionArchive archive;
     private final TableRestorer restorer;
     private final Versions versions;
-private final VersionFiles files;
-private final MissedPublication missed;
+    private final VersionFiles files;
+    private final MissedPublication missed;
     private final Snapshots snapshots;
 
     private List<SegmentList> unlisted = List.of();
@@ -32,14 +32,16 @@ private final MissedPublication missed;
             TableDirectory directory,
             VersionArchive archive,
             TableRestorer restorer,
-            Versions versions, VersionFiles files, MissedPublication missed) {
+            Versions versions,
+            VersionFiles files,
+            MissedPublication missed) {
         this.settings = settings;
         this.directory = directory;
         this.archive = archive;
         this.restorer = restorer;
         this.versions = versions;
-this.files = files;
-this.missed = missed;
+        this.files = files;
+        this.missed = missed;
         this.snapshots = new Snapshots(settings, directory, restorer);
     }
 
@@ -47,8 +49,6 @@ this.missed = missed;
     void spareUntilServing(List<SegmentList> tables) {
         unlisted = tables;
     }
-
-
 
     /** Serves the recorded versions again. Only the last must come back. */
     void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
@@ -80,39 +80,39 @@ this.missed = missed;
         }
     }
 
-/** Serves a new publication, once it is on the disks. */
-void commit(Publication next) throws IOException {
-serve(next, Duration.ZERO, files::publish);
-}
+    /** Serves a new publication, once it is on the disks. */
+    void commit(Publication next) throws IOException {
+        serve(next, Duration.ZERO, files::publish);
+    }
 
-private interface Write {
-void of(VersionRecord record) throws IOException;
-}
+    private interface Write {
+        void of(VersionRecord record) throws IOException;
+    }
 
-private void serve(Publication next, Duration grace, Write write) throws IOException {
-Snapshot snapshot = snapshots.of(next, versions);
-List<Publication> all = new ArrayList<>(versions.publications());
-all.removeIf(known -> known.version().equals(next.version()));
-all.add(next);
-write.of(files.record().missing(missed.get()).serving(all, snapshot));
-versions.makeCurrent(next, snapshot, grace, files.record().latest().number());
-if (missed.complaint().isEmpty()) {
-LOG.info("Serving version {}", next.version());
-snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
-}
-}
+    private void serve(Publication next, Duration grace, Write write) throws IOException {
+        Snapshot snapshot = snapshots.of(next, versions);
+        List<Publication> all = new ArrayList<>(versions.publications());
+        all.removeIf(known -> known.version().equals(next.version()));
+        all.add(next);
+        write.of(files.record().missing(missed.get()).serving(all, snapshot));
+        versions.makeCurrent(next, snapshot, grace, files.record().latest().number());
+        if (missed.complaint().isEmpty()) {
+            LOG.info("Serving version {}", next.version());
+            snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
+        }
+    }
 
-/** @return whether the site has caught up with a publication that it had missed, and so has a new number to announce */
-boolean catchUp() {
-try {
-missed.settle();
-} catch (IOException e) {
-LOG.warn("Could not yet write down which publication the site lacks: {}", e.toString());
-}
-long before = versions.numbered().number();
-versions.renumber(files.record().latest().number());
-return versions.numbered().number() != before;
-}
+    /** @return whether the site has caught up with a publication that it had missed, and so has a new number to announce */
+    boolean catchUp() {
+        try {
+            missed.settle();
+        } catch (IOException e) {
+            LOG.warn("Could not yet write down which publication the site lacks: {}", e.toString());
+        }
+        long before = versions.numbered().number();
+        versions.renumber(files.record().latest().number());
+        return versions.numbered().number() != before;
+    }
 
     /**
      * Deletes what no version needs, if something has changed or the last try failed. The list is rewritten first, so that it never
@@ -124,10 +124,10 @@ return versions.numbered().number() != before;
             return;
         }
         try {
-if (missed.get().isPresent()) {
-TableDirectory.deleteDrafts(settings.folder());
-return;
-}
+            if (missed.get().isPresent()) {
+                TableDirectory.deleteDrafts(settings.folder());
+                return;
+            }
             List<Publication> served = versions.publications();
             List<Part> parts = versions.parts();
             List<SegmentList> lists = parts.stream()

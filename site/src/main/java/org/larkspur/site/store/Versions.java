@@ -13,8 +13,8 @@ final class Versions {
     private int kept;
     private long number;
 
-/** The current version, and the number of its publication. */
-record Numbered(Snapshot snapshot, long number) {}
+    /** The current version, and the number of its publication. */
+    record Numbered(Snapshot snapshot, long number) {}
 
     private static final class Served {
         private Publication publication;
@@ -41,18 +41,18 @@ record Numbered(Snapshot snapshot, long number) {}
         served.putLast(publication.version(), next);
     }
 
-synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace, long asNumber) {
-makeCurrent(publication, snapshot, grace);
-number = asNumber;
-}
+    synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace, long asNumber) {
+        makeCurrent(publication, snapshot, grace);
+        number = asNumber;
+    }
 
-synchronized void renumber(long current) {
-number = current;
-}
+    synchronized void renumber(long current) {
+        number = current;
+    }
 
-synchronized Numbered numbered() {
-return new Numbered(current(), number);
-}
+    synchronized Numbered numbered() {
+        return new Numbered(current(), number);
+    }
 
     synchronized Snapshot current() {
         return served.lastEntry().getValue().snapshot;

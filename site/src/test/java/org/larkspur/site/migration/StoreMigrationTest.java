@@ -9,7 +9,9 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
@@ -35,7 +38,7 @@ class StoreMigrationTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void aSoundStoreNeedsNoSourceFileAndThenOutlastsItsStateDisk(int format) throws IOException {
         unpack(format);
         delete("source/.*|marks/.*\\.(csv|parquet)");
@@ -157,7 +160,7 @@ class StoreMigrationTest {
         stopAt(draft);
 
         assertServesBothVersions();
-        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(5);
+        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(6);
     }
 
     /** The store that this leaves has some tables of each format, as a kill between two of them would. */
@@ -235,7 +238,7 @@ class StoreMigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void withoutItsMarksAnOldStoreStillTellsOfRowsThatAnExportLacks(int format) throws IOException {
         unpack(format);
         delete("marks/.*");
@@ -272,6 +275,38 @@ class StoreMigrationTest {
         }
 
         assertServesBothVersions();
+    }
+
+    @Test
+    void aMarkDiskFromBeforeTheUpgradeLosesNothingThatWasPublishedSince() throws IOException {
+        unpack(5);
+        Map<Path, byte[]> old = new HashMap<>();
+        for (Path file : files("marks/.*")) {
+            old.put(file, Files.readAllBytes(file));
+        }
+        Path more = Files.createDirectory(root.resolve("more"));
+        Files.copy(root.resolve("source/homes.csv"), more.resolve("homes.csv"));
+        DataVersion appended;
+        try (SiteStore store = open()) {
+            appended = store.append(more).version();
+        }
+        delete("marks/.*");
+        for (Map.Entry<Path, byte[]> file : old.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        try (SiteStore store = open()) {
+            assertThat(store.current().version()).isEqualTo(appended);
+        }
+        assertThat(SiteStore.tablesPublished(root.resolve("marks"))).isEqualTo(6);
+    }
+
+    @Test
+    void aMigratedStoreIsNotBehindALedgerThatHasNoNumbers() throws IOException {
+        unpack(5);
+        try (SiteStore store = open()) {
+            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of()));
+            assertThat(store.behind()).isEmpty();
+        }
     }
 
     @Test

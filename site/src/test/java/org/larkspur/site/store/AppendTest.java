@@ -96,7 +96,7 @@ class AppendTest {
         try (SiteStore store = open(first)) {
             store.append(book(LongStream.range(4200, 4300)));
         }
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         Path shared = archive.copyOf(
                 Disks.firstSegment(archive, archive.history().getFirst()).id());
         Files.delete(shared);
@@ -110,7 +110,7 @@ class AppendTest {
 
     /** The current table's files, on both disks. */
     private Map<Path, Optional<FileStamp>> segments() throws IOException {
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         return archive.listOf(archive.history().getFirst().table()).orElseThrow().segments().stream()
                 .map(segment -> archive.copyOf(segment.id()))
                 .flatMap(copy -> Stream.of(copy, disks.state().resolve("tables").resolve(copy.getFileName())))
@@ -147,25 +147,25 @@ class AppendTest {
 
     /** Two months without a default have the very same labels. */
     @Test
-    void rowsWithoutKeysStayLinedUpWithThoseThatCameWithThem() throws IOException {
+    void rowsWithoutKeysThatEqualAnEarlierMonthsAreAddedOnlyOnTheOwnersWord() throws IOException {
         try (SiteStore store = open(withLabels(csv("a,b", 0, 100, "1,%d"), 100))) {
             store.append(withLabels(csv("a,b", 100, 160, "1,%d"), 60));
             Path february = withLabels(csv("a,b", 160, 220, "1,%d"), 60);
-            store.append(february);
+            assertRefused(store, february, RepeatedRows.FLAG);
+            store.append(february, RepeatedRows.ALLOW);
             assertThat(store.current().tables().values())
                     .extracting(Table::rows)
                     .containsExactly(220L, 220L);
             assertRefused(store, february, "If you are repeating that append, it has succeeded");
+        }
+    }
 
-            Path labelsForgotten = csv("a,b", 220, 280, "1,%d");
-            store.append(labelsForgotten);
-            Path labelsAlone = withLabels(csv("a,b", 0, 60, "1,%d"), 60);
-            Files.delete(labelsAlone.resolve("loans.csv"));
-            assertRefused(store, labelsAlone, "put them in one folder with the new rows of a dataset");
-            store.append(withLabels(labelsForgotten, 60));
-            assertThat(store.current().tables().values())
-                    .extracting(Table::rows)
-                    .containsExactly(280L, 280L);
+    @Test
+    void aRepeatedAppendAddsNothingToADatasetThatIsAMonthBehindAnother() throws IOException {
+        try (SiteStore store = open(withLabels(csv("a,b", 0, 160, "1,%d"), 100))) {
+            Path month = withLabels(csv("a,b", 160, 220, "1,%d"), 60);
+            store.append(month);
+            assertRefused(store, month, "If you are repeating that append, it has succeeded");
         }
     }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 
 /** What a running site reads from its mark disk is checked before it is believed. */
@@ -28,7 +29,7 @@ class DamagedArchiveTest {
 
     @Test
     void aRottenTableDoesNotReplaceItsCopy() throws Exception {
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         SegmentId loans =
                 Disks.firstSegment(archive, archive.history().getFirst()).id();
         Path table = disks.state().resolve("tables").resolve(loans.hex() + ".table");
@@ -58,7 +59,7 @@ class DamagedArchiveTest {
     @ValueSource(booleans = {true, false})
     void norDoThoseOfAVersionThatIsNoLongerServed(boolean lost) throws Exception {
         Path retired = fingerprintsOfLoans();
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         Path waiver = archive.waiver(archive.history().getFirst().table());
         Path next = disks.csv("next", "loans", 1).resolve("loans.csv");
         Files.writeString(next, Files.readString(next).replace("\n7,1.0", "\n7,5.0"));
@@ -87,7 +88,7 @@ class DamagedArchiveTest {
             store.publish(disks.csv("next", "loans", 2));
             store.upkeep(0);
         }
-        String listed = Files.readString(disks.marks().resolve(VersionArchive.INDEX));
+        String listed = Files.readString(disks.marks().resolve(VersionFiles.LIST));
         for (Path file : disks.files(retired.getParent())) {
             String name = file.getFileName().toString();
             if (name.endsWith(".rows")) {
@@ -131,12 +132,14 @@ class DamagedArchiveTest {
         String schema = Files.readString(own);
         try (SiteStore store = open()) {
             DataVersion published = store.publish(next);
-            VersionArchive archive = new VersionArchive(disks.marks());
-            Path kept = archive.schema(archive.history().getFirst().schema());
-            if (lost) {
-                Files.delete(kept);
-            } else {
-                flip(kept, 0);
+            VersionArchive archive = disks.archive();
+            String name = archive.history().getFirst().schema();
+            for (Path kept : List.of(archive.schema(name), disks.state().resolve("lists/" + name + ".schema"))) {
+                if (lost) {
+                    Files.delete(kept);
+                } else {
+                    flip(kept, 0);
+                }
             }
             Files.delete(own);
             assertThatThrownBy(() -> store.publish(next)).hasMessageContaining("Put cards.schema.json in the folder");
@@ -146,8 +149,18 @@ class DamagedArchiveTest {
         }
     }
 
+    @Test
+    void aFlippedBitInAKeyChangesNoDigestOfKeys() throws Exception {
+        try (SiteStore store = open()) {
+            DataVersion version = store.current().version();
+            KeyDigest sound = store.keysOf(version, Disks.LOANS, 0, 60);
+            flip(fingerprintsOfLoans(), 7);
+            assertThat(store.keysOf(version, Disks.LOANS, 0, 60)).isEqualTo(sound);
+        }
+    }
+
     private Path fingerprintsOfLoans() throws IOException {
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         return archive.fingerprints(
                 Disks.firstSegment(archive, archive.history().getFirst()).id());
     }

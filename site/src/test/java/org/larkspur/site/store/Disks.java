@@ -36,6 +36,10 @@ record Disks(Path root) {
         return new StoreSettings(new SiteId("lender-01"), state(), marks(), shared, own, () -> 50, grace);
     }
 
+    VersionArchive archive() throws IOException {
+        return new VersionArchive(settings(Duration.ZERO));
+    }
+
     SiteStore open(RowSource loans) throws IOException {
         return SiteStore.open(settings(Duration.ZERO), Map.of(LOANS, loans));
     }

@@ -71,7 +71,7 @@ class DroppedRowsTest {
     void aSiteThatStartsAnewOnAnOldExportSaysSoUntilItsStateIsDeleted() throws IOException {
         Disks disks = new Disks(root);
         open(loans("key,a", 0, 1000, "1")).close();
-        OrphanedFiles.delete(disks.marks(), Set.of());
+        loseEveryRecord();
         Path old = loans("key,a", 0, 800, "1");
         for (int start = 0; start < 2; start++) {
             assertThatThrownBy(() -> open(old)).hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
@@ -87,7 +87,7 @@ class DroppedRowsTest {
             store.append(loans("key,a", 800, 1000, "1"));
             store.upkeep(0);
         }
-        OrphanedFiles.delete(new Disks(root).marks(), Set.of());
+        loseEveryRecord();
 
         assertThatThrownBy(() -> open(loans("key,a", 0, 800, "1")))
                 .hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
@@ -101,13 +101,19 @@ class DroppedRowsTest {
     void aTableThatAKilledStartLeftDoesNotVouchForItsOwnExport() throws IOException {
         Disks disks = new Disks(root);
         open(loans("key,a", 0, 1000, "1")).close();
-        OrphanedFiles.delete(disks.marks(), Set.of());
+        loseEveryRecord();
         Path old = loans("key,a", 0, 800, "1");
         Secret secret = disks.settings(Duration.ZERO).keyDigestSecret();
         try (TableDirectory directory = new TableDirectory(disks.state(), secret)) {
-            new TableImporter(directory, new VersionArchive(disks.marks()), secret).first(old);
+            new TableImporter(directory, disks.archive(), secret).first(old);
         }
         assertThatThrownBy(() -> open(old)).hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
+    }
+
+    private void loseEveryRecord() throws IOException {
+        Disks disks = new Disks(root);
+        OrphanedFiles.delete(disks.marks(), Set.of());
+        Files.delete(TableDirectory.recordIn(disks.state()));
     }
 
     private SiteStore open(Path folder) throws IOException {

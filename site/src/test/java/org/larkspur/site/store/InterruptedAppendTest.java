@@ -40,8 +40,8 @@ class InterruptedAppendTest {
         disks = new Disks(root.resolve("site"));
         month = Book.folder(root, LongStream.range(OLD_ROWS, NEW_ROWS));
         nowhere = Files.createDirectory(root.resolve("empty"));
-        list = disks.marks().resolve(VersionArchive.INDEX);
-        history = disks.marks().resolve(VersionArchive.HISTORY);
+        list = disks.marks().resolve(VersionFiles.LIST);
+        history = disks.marks().resolve(VersionFiles.HISTORY);
         try (SiteStore store =
                 SiteStore.open(disks.settings(Duration.ZERO), Book.folder(root, LongStream.range(0, OLD_ROWS)))) {
             oldVersion = store.current().version();

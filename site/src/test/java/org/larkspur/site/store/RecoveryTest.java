@@ -217,7 +217,7 @@ class RecoveryTest {
         Path next = disks.csv("next", "loans", 2);
         Disks other = new Disks(disks.root().resolve("other"));
         SiteStore.open(other.settings(Duration.ZERO), next).close();
-        VersionArchive theirs = new VersionArchive(other.marks());
+        VersionArchive theirs = other.archive();
         String table =
                 Disks.firstSegment(theirs, theirs.history().getFirst()).id().hex();
         try (SiteStore store = open(Duration.ZERO)) {
@@ -241,6 +241,8 @@ class RecoveryTest {
     void aLostListOfVersionsIsNoReasonToGoBackToTheFirst() throws Exception {
         publishSecond();
         Files.delete(disks.marks().resolve("publications.json"));
+        flip(disks.marks().resolve("history.json"), 0);
+        Files.delete(TableDirectory.recordIn(disks.state()));
         List<Path> files = disks.files(disks.root());
         assertThatThrownBy(() -> open(Duration.ZERO)).hasMessageContaining("publications.json is lost");
         assertThat(disks.files(disks.root())).isEqualTo(files);
@@ -259,7 +261,7 @@ class RecoveryTest {
             assertThat(store.current().version()).isEqualTo(second);
             assertThat(store.current().tables()).containsKey(Disks.LOANS);
         }
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         assertThat(archive.publications().getLast().parts())
                 .allMatch(part -> Files.exists(archive.schema(part.schema())));
     }
@@ -268,6 +270,7 @@ class RecoveryTest {
     void aDamagedListThatTheHistoryCannotMendStopsTheSite() throws Exception {
         damage("publications.json", "\"loans\"");
         Files.delete(disks.marks().resolve("history.json"));
+        Files.delete(TableDirectory.recordIn(disks.state()));
         assertThatThrownBy(() -> open(Duration.ZERO)).hasMessageContaining("publications.json is damaged");
     }
 
@@ -324,7 +327,7 @@ class RecoveryTest {
     }
 
     private Path copyOfLoans() throws IOException {
-        VersionArchive archive = new VersionArchive(disks.marks());
+        VersionArchive archive = disks.archive();
         Publication.Part loans =
                 archive.publications().getFirst().part(Disks.LOANS).orElseThrow();
         return archive.copyOf(Disks.firstSegment(archive, loans).id());

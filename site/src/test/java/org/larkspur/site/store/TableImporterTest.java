@@ -27,6 +27,23 @@ class TableImporterTest {
         }
     }
 
+    @Test
+    void aFormatOutlastsTheListOfVersionsOfARunningSite() throws Exception {
+        Disks disks = new Disks(root);
+        Path first = parts("first", "1,5;7");
+        Files.writeString(first.resolve("loans.format.json"), "{\"decimal\": \",\", \"missing\": [\"-999\"]}");
+        Path list = disks.marks().resolve("publications.json");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            Files.delete(list);
+            store.publish(parts("next", "-999;7"));
+            assertThat(Disks.firstCell(store.current(), "loans")).isNaN();
+
+            Files.delete(list);
+            store.upkeep(0);
+            assertThat(list).exists();
+        }
+    }
+
     private Path parts(String version, String row) throws IOException {
         Path folder = Files.createDirectories(root.resolve(version).resolve("loans"));
         for (String part : new String[] {"part-0.csv", "part-1.csv"}) {

@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.protocol.codec.PublicationState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -31,6 +30,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.source.RowSource;
 
 class TableTest {
@@ -104,8 +104,14 @@ class TableTest {
             for (String site : List.of("south", "north")) {
                 long from = first + 200L * heard.size();
                 Holding own = holding(site + first, LongStream.range(from, from + 200));
-                Announcement told =
-                        new Announcement(new DataVersion("v"), List.of(own), List.of(), 0, Optional.empty(), false, PublicationState.UNSTATED);
+                Announcement told = new Announcement(
+                        new DataVersion("v"),
+                        List.of(own),
+                        List.of(),
+                        0,
+                        Optional.empty(),
+                        false,
+                        PublicationState.UNSTATED);
                 heard.addAll(
                         Announcement.decode(new SiteId(site), told.encode()).holdings());
             }

@@ -8,7 +8,7 @@ import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 
 /**
- * Wrote the zip files beside it, with the jars of da25af2 (format 1), 0783a52b (2), 46d2fcaa (3) and df4cd4cb (4, where the
+ * Wrote the zip files beside it, with the jars of da25af2 (format 1), 0783a52b (2), 46d2fcaa (3), df4cd4cb (4) and 5d4a73b1 (5; from 4 on, the
  * second publication needs {@code DroppedRows.ALLOW}):
  *
  * <pre>java -cp 'JARS/*' WriteOldStore.java FORMAT /tmp/larkspur-old-store</pre>
