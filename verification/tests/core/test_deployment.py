@@ -135,9 +135,11 @@ def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, acce
     hub, keys = tmp_path / "coordinator.json", tmp_path / SITE / "etc/larkspur/keys"
     (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
 
-    def total_with(*sites: str) -> float:
-        hub.write_text(json.dumps(json.loads(hub.read_text()) | {"sites": sites}))
+    def total_with(*sites: str, removing: str = "") -> float:
+        hub.write_text(json.dumps(json.loads(hub.read_text()) | {"sites": sites, "operators": ["ada"]}))
         with node("coordinator", hub):
+            if removing:
+                eventually(lambda: larkspur("operator", "remove-site", *access, removing, check=False).returncode == 0, 180, "the removal")
             eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
             if not (tmp_path / "total.json").exists():
                 approve_total(tmp_path, access)
@@ -160,7 +162,7 @@ def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, acce
     with node("site", tmp_path / "site.json"), node("site", tmp_path / "newcomer.json"):
         assert total_with(SITE) == sum(range(1000, 1200))
         assert total_with(SITE, NEWCOMER) == sum(range(1000, 1200)) + 200
-        assert total_with(NEWCOMER) == 200
+        assert total_with(NEWCOMER, removing=SITE) == 200
 
 
 def test_a_site_that_has_lost_its_marks_never_goes_back_to_its_first_data(tmp_path, access):

@@ -1,4 +1,4 @@
-"""A site that is taken out of `sites` is in no result (S11), and it is not called sound (P2)."""
+"""A site that an operator has removed is in no result (S11), and it is not called sound (P2)."""
 
 import json
 from pathlib import Path
@@ -23,6 +23,12 @@ def test_a_site_is_removed_and_put_back_while_the_coordinator_runs(tmp_path):
 
         hub.write_text(json.dumps(settings | {"sites": ["north"]}))
         eventually(lambda: not cluster.is_ready("south"), 120, "south to know that it is turned away")
+        with cluster.analyst() as api:
+            waiting = api.submit(TOTAL, {}).body["id"]
+            assert api.request("GET", f"/v1/jobs/{waiting}?wait=3").body["state"] in ("QUEUED", "RUNNING")
+            assert [api.request("DELETE", f"/v1/operator/sites/{name}").status for name in ("north", "west")] == [409, 404]
+        for _ in range(2):
+            larkspur("operator", "remove-site", "--dir", cluster.folder, "south")
         eventually(cluster.leader, 120, "a leader")
         outcome = cluster.run(TOTAL, {})
         assert outcome.outputs["total"].item() == 200 and "south" not in outcome.job["versions"]
@@ -37,7 +43,7 @@ def test_a_site_is_removed_and_put_back_while_the_coordinator_runs(tmp_path):
         assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
 
 
-def test_two_coordinators_remove_a_site_while_the_third_is_down_and_one_cannot(tmp_path):
+def test_an_operator_removes_a_site_while_one_coordinator_is_down_and_a_file_cannot(tmp_path):
     write_split(tmp_path / "data", "loans", np.full((300, 1), 2.0), {"north": 100, "south": 200})
     with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1, coordinators=3) as cluster:
         assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
@@ -55,5 +61,7 @@ def test_two_coordinators_remove_a_site_while_the_third_is_down_and_one_cannot(t
         assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
 
         drop_south(leader)
+        eventually(lambda: not cluster.is_ready("south"), 120, "south to know that it is turned away")
+        larkspur("operator", "remove-site", "--dir", cluster.folder, "south")
         eventually(lambda: not cluster.is_ready("south") and cluster.leader(), 120, "a leader that does without south")
         assert cluster.run(TOTAL, {}).outputs["total"].item() == 200

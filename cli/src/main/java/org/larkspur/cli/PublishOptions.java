@@ -6,6 +6,7 @@ import org.larkspur.site.SiteAdmin;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
+import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.SiteStore;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,6 +22,11 @@ public final class PublishOptions {
             description = "Add the folder's rows, which have new keys, to those that are served.")
     private boolean append;
 
+    @Option(
+            names = RepeatedRows.FLAG,
+            description = "Append rows without keys even if the very same rows were added before.")
+    private boolean allowRepeats;
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -30,10 +36,13 @@ public final class PublishOptions {
                     Exit.USAGE,
                     "%s drops no rows, so it takes no %s".formatted(SiteStore.APPEND_FLAG, DroppedRows.FLAG));
         }
+        if (allowRepeats && !append) {
+            throw new CommandFailure(Exit.USAGE, RepeatedRows.FLAG + " needs " + SiteStore.APPEND_FLAG);
+        }
         DefaultPolicy.closeBeforePublishing(
                 site.policyFile(), command.commandLine().getErr());
         return append
-                ? SiteAdmin.append(site, folder)
+                ? SiteAdmin.append(site, folder, allowRepeats ? RepeatedRows.ALLOW : RepeatedRows.REFUSE)
                 : SiteAdmin.publish(site, folder, allowDrops ? DroppedRows.ALLOW : DroppedRows.REFUSE);
     }
 }

@@ -61,10 +61,6 @@ public final class SiteAdmin {
         return send(config, repeats == RepeatedRows.ALLOW ? APPENDING_REPEATS : APPENDING, folder);
     }
 
-    public static Published append(SiteConfig config, Path folder) throws IOException {
-        return append(config, folder, RepeatedRows.REFUSE);
-    }
-
     private static Published send(SiteConfig config, String flag, Path folder) throws IOException {
         String request = flag + folder.toAbsolutePath().normalize();
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();

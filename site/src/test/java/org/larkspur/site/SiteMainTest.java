@@ -116,6 +116,9 @@ class SiteMainTest {
 
         assertThatThrownBy(() -> SiteAdmin.publish(config, next, DroppedRows.REFUSE))
                 .hasMessageContaining("no leading coordinator has confirmed its new datasets");
+        assertThat(SiteAdmin.publish(config, loans("later", 3), DroppedRows.REFUSE)
+                        .summary())
+                .doesNotContain("margins");
     }
 
     @Test

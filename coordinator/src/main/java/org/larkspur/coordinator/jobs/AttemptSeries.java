@@ -3,11 +3,11 @@ package org.larkspur.coordinator.jobs;
 import java.util.Arrays;
 import java.util.Map;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
-import org.larkspur.coordinator.ledger.Command;
 
 /**
  * A ledger that was restored has forgotten the attempts that its unfinished jobs made after the backup. So each such job goes on in a

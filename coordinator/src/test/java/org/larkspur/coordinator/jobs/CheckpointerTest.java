@@ -63,8 +63,8 @@ class CheckpointerTest {
             await().atMost(Coordinators.PATIENCE)
                     .until(() -> log.isOpen() && thread.getState() == Thread.State.WAITING);
 
-// A piece that nobody waits for is due only after a second.
-Thread.sleep(1100);
+            // A piece that nobody waits for is due only after a second.
+            Thread.sleep(1100);
             assertThatThrownBy(checkpointer::storeWhatIsDue).isInstanceOf(IllegalArgumentException.class);
 
             assertThatThrownBy(job::get).hasCauseInstanceOf(NotLeading.class);

@@ -30,7 +30,10 @@ final class Fence {
             this.term =
                     Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
         } catch (NumberFormatException e) {
-            throw new IOException(file + " is damaged: it should hold the term of the coordinators' leader", e);
+            throw new IOException(
+                    file
+                            + " is damaged: it should hold the term of the coordinators' leader. Remove it, and the leader will name its term again",
+                    e);
         }
     }
 

@@ -54,7 +54,7 @@ public final class SiteStore implements AutoCloseable {
     public record Current(Snapshot snapshot, PublicationState publication) {}
 
     private interface Delivery {
-        List<Part> to(TableImporter importer) throws IOException;
+        List<Part> to(TableImporter importer, AppendedFiles appended) throws IOException;
     }
 
     /**
@@ -68,12 +68,12 @@ public final class SiteStore implements AutoCloseable {
     /** @param unlisted tables of other formats. A first version is checked against them, as against the store's own */
     public static SiteStore open(StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted)
             throws IOException {
-        return open(settings, importer -> importer.first(firstVersion), Optional.of(firstVersion), unlisted);
+        return open(settings, (importer, _) -> importer.first(firstVersion), Optional.of(firstVersion), unlisted);
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
-        return open(settings, importer -> importer.fromMemory(firstVersion), Optional.empty(), List.of());
+        return open(settings, (importer, _) -> importer.fromMemory(firstVersion), Optional.empty(), List.of());
     }
 
     private static SiteStore open(
@@ -223,7 +223,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, importer -> importer.next(folder), drops, false);
+        return publishFolder(folder, (importer, _) -> importer.next(folder), drops, false);
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
@@ -234,7 +234,7 @@ public final class SiteStore implements AutoCloseable {
     public Published append(Path folder, RepeatedRows repeats) throws IOException {
         return publishFolder(
                 folder,
-                _ -> appender.append(folder, versions.publications().getLast(), repeats),
+                (_, appended) -> appender.append(folder, versions.publications().getLast(), repeats, appended),
                 DroppedRows.REFUSE,
                 true);
     }
@@ -261,7 +261,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish(importer -> importer.fromMemory(datasets), DroppedRows.ALLOW);
+            publish((importer, _) -> importer.fromMemory(datasets), DroppedRows.ALLOW);
             return current().version();
         } finally {
             disks.unlock();
@@ -340,7 +340,9 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(_ -> earlier.requireMostRowsKept(delivery.to(importer), directory), DroppedRows.ALLOW);
+        publish(
+                (_, appended) -> earlier.requireMostRowsKept(delivery.to(importer, appended), directory),
+                DroppedRows.ALLOW);
     }
 
     private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {
@@ -350,8 +352,9 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
+            AppendedFiles appended = new AppendedFiles(files.record().appended());
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
-                    .prepare(versions, delivery.to(importer), drops);
+                    .prepare(versions, delivery.to(importer, appended), drops);
             Publication next = ready.publication();
             if (!served.isEmpty()) {
                 catchUp();
@@ -364,7 +367,7 @@ public final class SiteStore implements AutoCloseable {
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
             }
-            recorder.commit(next);
+            recorder.commit(next, appended);
             catchUp();
             listeners.forEach(Runnable::run);
             return ready.changes();

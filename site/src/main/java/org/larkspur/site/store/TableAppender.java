@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,7 +31,7 @@ record TableAppender(
     private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
 
     /** @return for each dataset in the folder, its table with the folder's rows */
-    List<Part> append(Path folder, Publication served, RepeatedRows repeats) throws IOException {
+    List<Part> append(Path folder, Publication served, RepeatedRows repeats, AppendedFiles earlier) throws IOException {
         Map<DatasetName, Path> files = SourceFiles.in(folder);
         for (Map.Entry<DatasetName, Path> file : files.entrySet()) {
             if (served.part(file.getKey()).isEmpty()) {
@@ -56,8 +57,9 @@ record TableAppender(
         List<Part> parts = new ArrayList<>();
         for (Addition addition : additions) {
             boolean keyed = addition.old().hasKeys();
-            if (addition.seen() && !keyed && repeats == RepeatedRows.REFUSE) {
-                DatasetName dataset = addition.served().dataset();
+            DatasetName dataset = addition.served().dataset();
+            boolean repeated = !keyed && (earlier.note(addition.added(), files.get(dataset)) || addition.seen());
+            if (repeated && repeats == RepeatedRows.REFUSE) {
                 throw new ImportException(
                                 "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. If they are new rows with the same values, append the folder again with %s"
                                         .formatted(dataset, RepeatedRows.FLAG))
@@ -184,7 +186,8 @@ record TableAppender(
 
     /** Rows without keys may well repeat others. They may be a repeated append only if the dataset once grew by exactly them. */
     private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
-        Set<Long> lengths = restorer.rememberedSizes(dataset);
+        Set<Long> lengths = new HashSet<>(restorer.rememberedSizes(dataset));
+        lengths.add(0L);
         for (long length : lengths) {
             if (lengths.contains(length + fresh.rows())
                     && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()))) {

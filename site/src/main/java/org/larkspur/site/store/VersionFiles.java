@@ -70,7 +70,7 @@ public final class VersionFiles {
         NumberedVersion first = new NumberedVersion(1, publications.getLast().version(), Map.of());
         Durable.write(
                 archiveFolder.resolve(HISTORY),
-                CheckedJson.encode(new VersionRecord(first, List.of(), List.of(), publications, tables)));
+                CheckedJson.encode(new VersionRecord(first, List.of(), List.of(), publications, tables, List.of())));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {

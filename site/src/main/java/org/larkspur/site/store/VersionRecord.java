@@ -15,15 +15,22 @@ import org.larkspur.protocol.codec.NumberedVersion;
  * @param missed at most one: a publication that somebody saw and that the site lacks
  * @param publications those that jobs may still use, oldest first
  * @param tables those that were published lately, served or not, each dataset's latest first
+ * @param appended for {@link AppendedFiles}
  */
 record VersionRecord(
         NumberedVersion latest,
         List<String> earlier,
         List<NumberedVersion> missed,
         List<Publication> publications,
-        List<Publication.Part> tables) {
+        List<Publication.Part> tables,
+        List<String> appended) {
     static final VersionRecord EMPTY = new VersionRecord(
-            new NumberedVersion(0, new DataVersion("none"), Map.of()), List.of(), List.of(), List.of(), List.of());
+            new NumberedVersion(0, new DataVersion("none"), Map.of()),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
 
     /** Each costs 16 bytes a row. */
     private static final int TABLES_REMEMBERED_PER_DATASET = 12;
@@ -50,7 +57,7 @@ record VersionRecord(
                         .toList();
         NumberedVersion numbered =
                 NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), current.holdings());
-        return new VersionRecord(numbered, before, missed, served, tables).remembering(served.getLast());
+        return new VersionRecord(numbered, before, missed, served, tables, appended).remembering(served.getLast());
     }
 
     /** The same version under a number that follows that publication, and all before it. */
@@ -61,19 +68,24 @@ record VersionRecord(
                 List.of(),
                 List.of(),
                 publications,
-                tables);
+                tables,
+                appended);
     }
 
     VersionRecord missing(Optional<NumberedVersion> seen) {
-        return new VersionRecord(latest, earlier, seen.stream().toList(), publications, tables);
+        return new VersionRecord(latest, earlier, seen.stream().toList(), publications, tables, appended);
+    }
+
+    VersionRecord withAppended(List<String> hashes) {
+        return new VersionRecord(latest, earlier, missed, publications, tables, hashes);
     }
 
     VersionRecord listing(List<Publication> served) {
-        return new VersionRecord(latest, earlier, missed, served, tables);
+        return new VersionRecord(latest, earlier, missed, served, tables, appended);
     }
 
     VersionRecord withTables(List<Publication.Part> history) {
-        return new VersionRecord(latest, earlier, missed, publications, history);
+        return new VersionRecord(latest, earlier, missed, publications, history, appended);
     }
 
     VersionRecord remembering(Publication publication) {

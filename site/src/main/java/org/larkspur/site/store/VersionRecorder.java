@@ -81,8 +81,8 @@ final class VersionRecorder {
     }
 
     /** Serves a new publication, once it is on the disks. */
-    void commit(Publication next) throws IOException {
-        serve(next, Duration.ZERO, files::publish);
+    void commit(Publication next, AppendedFiles appended) throws IOException {
+        serve(next, Duration.ZERO, record -> files.publish(record.withAppended(appended.hashes())));
     }
 
     private interface Write {

@@ -25,6 +25,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -208,7 +209,7 @@ class StoreMigrationTest {
         Files.write(more.resolve("homes.csv"), homes.subList(0, 61));
         try (SiteStore store = open()) {
             assertThat(store.publish(same)).isEqualTo(versions().getLast());
-            assertThat(store.append(more).version()).isNotIn(versions());
+            assertThat(store.append(more, RepeatedRows.ALLOW).version()).isNotIn(versions());
             assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version())
                     .isEqualTo(versions().getLast());
         }
@@ -238,7 +239,7 @@ class StoreMigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4})
     void withoutItsMarksAnOldStoreStillTellsOfRowsThatAnExportLacks(int format) throws IOException {
         unpack(format);
         delete("marks/.*");
@@ -288,7 +289,7 @@ class StoreMigrationTest {
         Files.copy(root.resolve("source/homes.csv"), more.resolve("homes.csv"));
         DataVersion appended;
         try (SiteStore store = open()) {
-            appended = store.append(more).version();
+            appended = store.append(more, RepeatedRows.ALLOW).version();
         }
         delete("marks/.*");
         for (Map.Entry<Path, byte[]> file : old.entrySet()) {

@@ -169,6 +169,18 @@ class AppendTest {
         }
     }
 
+    @Test
+    void aRepeatedAppendIsKnownAfterAnErasureHasMovedItsRows() throws IOException {
+        Path first = csv("a,b", 0, 100, "1,%d");
+        try (SiteStore store = open(first)) {
+            store.append(csv("a,b", 100, 160, "1,%d"));
+            store.publish(csv("a,b", 1, 220, "1,%d"));
+        }
+        try (SiteStore store = open(first)) {
+            assertRefused(store, csv("b,a", 100, 160, "%d,1"), "these very rows were added to 'loans' before");
+        }
+    }
+
     private static Path withLabels(Path folder, int rows) throws IOException {
         Files.writeString(folder.resolve("labels.csv"), "bad\n" + "0\n".repeat(rows));
         return folder;

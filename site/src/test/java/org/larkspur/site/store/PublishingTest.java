@@ -63,13 +63,13 @@ class PublishingTest {
             store.upkeep(0);
             assertThat(firstCell(two.snapshot(), "loans")).isEqualTo(1);
             assertThat(disks.files(disks.state()))
-                    .as("a segment and a list for each table")
-                    .hasSize(4);
+                    .as("a segment and a list for each table, and the list of versions")
+                    .hasSize(5);
 
             two.close();
             store.upkeep(0);
             assertThat(store.pin(old)).isEmpty();
-            assertThat(disks.files(disks.state())).hasSize(2);
+            assertThat(disks.files(disks.state())).hasSize(3);
             assertThat(store.intact()).isTrue();
             assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
         }
