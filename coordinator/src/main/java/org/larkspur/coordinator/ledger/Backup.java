@@ -2,11 +2,14 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,7 +69,7 @@ public final class Backup {
             backup.awaitEntry(lastPromised(config));
         }
         Path draft = target.resolveSibling(target.getFileName() + ".unfinished-" + UUID.randomUUID());
-        try {
+        try (Closeable _ = SweepLock.in(config.stateDir()).holdForBackup()) {
             PrivateFolder.forOwner(draft);
             Summary summary = backup.copyTo(draft.resolve(LedgerDatabase.FILE), draft);
             Durable.move(draft, target);
@@ -115,22 +118,41 @@ public final class Backup {
         }
     }
 
-    /** An acknowledged entry is under the marks of a majority, and so under one of any majority's. */
+    /**
+     * An acknowledged entry is under the marks of a majority, and so under one of any majority's. Only a coordinator that
+     * runs, and knows that its mark is neither lost nor old, counts towards that majority.
+     */
     private static TermIndex lastPromised(LedgerConfig config) throws IOException {
-        List<Position> marks = new ArrayList<>(markOf(config).stream().toList());
-        for (Map.Entry<String, InetSocketAddress> peer : config.peers().entrySet()) {
-            try (PeerClient client = new PeerClient(
-                    peer.getKey(), peer.getValue(), config.credentials().sslContext(), new ProtocolVersion())) {
-                marks.add(PeerReport.decode(client.call(PeerCall.REPORT, new byte[0]))
-                        .position());
+        List<Position> marks = config.isAlone() ? markOf(config).stream().toList() : askForPromises(config);
+        if (2 * marks.size() <= config.members().size()) {
+            throw new MayBeBehind(
+                    "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
+        }
+        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+    }
+
+    private static List<Position> askForPromises(LedgerConfig config) {
+        Map<String, InetSocketAddress> members = new HashMap<>(config.peers());
+        members.put(
+                config.name(),
+                config.address().getAddress().isAnyLocalAddress()
+                        ? new InetSocketAddress(
+                                InetAddress.getLoopbackAddress(),
+                                config.address().getPort())
+                        : config.address());
+        List<Position> promises = new ArrayList<>();
+        members.forEach((name, address) -> {
+            try (PeerClient client =
+                    new PeerClient(name, address, config.credentials().sslContext(), new ProtocolVersion())) {
+                byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
+                if (answer.length > 0) {
+                    promises.add(Position.read(ByteBuffer.wrap(answer)));
+                }
             } catch (IOException _) {
                 // The others may be enough.
             }
-        }
-        if (2 * marks.size() <= config.members().size()) {
-            throw new MayBeBehind("too few coordinators answer to tell whether this ledger is up to date");
-        }
-        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+        });
+        return promises;
     }
 
     private static Optional<Position> markOf(LedgerConfig config) throws IOException {
@@ -158,7 +180,7 @@ public final class Backup {
         ResultFiles files = new ResultFiles(parentOfFiles);
         try (JobTable copy = new JobTable(database)) {
             copy.forEach((row, contents) -> {
-                if (!copyPieces(row, contents, files) && isStillHeld(row)) {
+                if (!copyPieces(row, contents, files)) {
                     damaged.add(row.job().id());
                 }
                 jobs++;
@@ -193,16 +215,5 @@ public final class Backup {
         }
         files.store(content);
         return true;
-    }
-
-    /** A file is rightly gone if its job has expired since the rows were copied, or its attempt has been superseded. */
-    private boolean isStillHeld(JobRow row) throws IOException {
-        try (Database live = Database.toRead(source)) {
-            return live.list(
-                            "SELECT json, hash FROM jobs WHERE id = ?",
-                            found -> Hashed.read(found).as(JobRow.class),
-                            row.job().id().name())
-                    .contains(row);
-        }
     }
 }

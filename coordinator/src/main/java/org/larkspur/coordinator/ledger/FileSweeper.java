@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.ledger;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -24,9 +25,11 @@ final class FileSweeper {
 
     private final LedgerMachine machine;
     private final RaftLog log;
+    private final SweepLock lock;
     private long endOfLogAtMarking = RaftLog.INVALID_LOG_INDEX;
 
-    FileSweeper(LedgerMachine machine, RaftLog log) {
+    FileSweeper(LedgerMachine machine, RaftLog log, SweepLock lock) {
+        this.lock = lock;
         this.machine = machine;
         this.log = log;
     }
@@ -35,7 +38,9 @@ final class FileSweeper {
         try {
             long applied = machine.table().lastEntry().getIndex();
             if (applied > endOfLogAtMarking) {
-                deleteMarked(applied);
+                try (Closeable _ = lock.holdForSweep()) {
+                    deleteMarked(applied);
+                }
                 mark();
             }
         } catch (IOException e) {

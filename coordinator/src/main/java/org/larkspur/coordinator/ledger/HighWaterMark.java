@@ -25,6 +25,9 @@ final class HighWaterMark implements Closeable {
     private long ledTerm;
     private long revision;
 
+    /** Null until the mark is known to cover all that was promised. */
+    private MarkReceipt receipt;
+
     HighWaterMark(Path folder) throws IOException {
         Durable.createFolder(folder);
         file = new RandomAccessFile(folder.resolve(FILE).toFile(), "rw");
@@ -62,6 +65,12 @@ final class HighWaterMark implements Closeable {
         revision = Math.max(revision, latestRevision);
     }
 
+    /** To be called once the mark is known to cover all that this coordinator has promised. */
+    synchronized void keepCurrent(MarkReceipt kept) throws IOException {
+        receipt = kept;
+        receipt.write(revision);
+    }
+
     synchronized void moveTo(Position reached) throws IOException {
         if (!reached.equals(position)) {
             write(reached, ledTerm);
@@ -92,5 +101,8 @@ final class HighWaterMark implements Closeable {
         position = reached;
         ledTerm = term;
         revision++;
+        if (receipt != null) {
+            receipt.write(revision);
+        }
     }
 }

@@ -48,6 +48,7 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile boolean hasExpiredJobs;
     private volatile boolean damaged;
     private volatile boolean diskFailed;
+    private volatile boolean givenWay;
 
     LedgerMachine(LedgerFolder folder, RecoveryGuard recoveryGuard) {
         this.folder = folder;
@@ -76,6 +77,17 @@ final class LedgerMachine extends BaseStateMachine {
 
     boolean isDamaged() {
         return damaged;
+    }
+
+    /** The ledger then stops. Its next start sets it aside, and it is filled again like an empty disk. */
+    void giveWay(String reason) {
+        LOG.error("this ledger gives way to the other copies: {}", reason);
+        folder.condemn(reason);
+        givenWay = true;
+    }
+
+    boolean hasGivenWay() {
+        return givenWay;
     }
 
     ResultFiles files() {

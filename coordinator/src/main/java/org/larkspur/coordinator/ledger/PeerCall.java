@@ -25,7 +25,9 @@ enum PeerCall {
     /** For {@link JobImports}. */
     IMPORT,
     /** For the sites that the peer lists. */
-    SITES;
+    SITES,
+    /** For the {@link Position} that the peer has promised, or no bytes if it cannot tell. */
+    PROMISED;
 
     private static final int MAX_BYTES = 16 << 20;
 

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -27,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
@@ -154,6 +157,12 @@ final class PeerRpc implements RaftServerRpc {
             }
             case IMPORT -> imports.answer(request);
             case SITES -> siteLists.answer();
+            case PROMISED ->
+                recoveryGuard
+                        .promised()
+                        .map(position -> position.writeTo(ByteBuffer.allocate(Position.BYTES))
+                                .array())
+                        .orElse(new byte[0]);
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();
@@ -219,6 +228,7 @@ final class PeerRpc implements RaftServerRpc {
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
         if (request.getLeaderTerm() >= recoveryGuard.leastRaftTerm()) {
+            requireSameHistory(request);
             return server.appendEntries(request);
         }
         return AppendEntriesReplyProto.newBuilder()
@@ -226,6 +236,30 @@ final class PeerRpc implements RaftServerRpc {
                 .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
                 .setTerm(recoveryGuard.leastRaftTerm())
                 .build();
+    }
+
+    /** Ratis gives up no entry that it has committed, so it would turn such a leader down for ever, and in silence. */
+    private void requireSameHistory(AppendEntriesRequestProto request) throws IOException {
+        TermIndex applied = machine.getLastAppliedTermIndex();
+        boolean differs = Stream.concat(
+                        Stream.of(request.getPreviousLog())
+                                .filter(_ -> request.hasPreviousLog())
+                                .map(TermIndex::valueOf),
+                        request.getEntriesList().stream().map(TermIndex::valueOf))
+                .anyMatch(entry -> !fitInOneLog(entry, applied));
+        // A deposed leader may well hold entries that were never committed.
+        if (differs
+                && request.getLeaderTerm()
+                        >= server.getDivision(machine.getGroupId()).getInfo().getCurrentTerm()) {
+            machine.giveWay("it has applied entry %s, which the leader's log does not hold".formatted(applied));
+            throw new IOException("this coordinator holds another history");
+        }
+    }
+
+    /** Terms never fall along a log. */
+    private static boolean fitInOneLog(TermIndex one, TermIndex other) {
+        return one.getTerm() == other.getTerm()
+                || Long.signum(one.getTerm() - other.getTerm()) == Long.signum(one.getIndex() - other.getIndex());
     }
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)

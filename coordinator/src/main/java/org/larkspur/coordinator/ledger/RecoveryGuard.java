@@ -2,7 +2,9 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Until its log reaches the floor the node does not vote, stand for election or answer clients. It never again votes in
  * the floor's term, or follows a leader of an earlier one.
+ *
+ * <p>A mark may also have gone back together with the log, unseen by a peer that was away. So unless its {@link MarkReceipt}
+ * confirms it, the node waits for all its peers. Until it holds as much as the furthest of them, it answers no client, and
+ * votes only for a candidate that does.
  */
 final class RecoveryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryGuard.class);
@@ -26,13 +32,20 @@ final class RecoveryGuard {
     }
 
     private final HighWaterMark mark;
+    private final MarkReceipt receipt;
     private Disk disk;
     private volatile Position floor;
+
+    /** Beyond the floor, what this node may have acknowledged under a later mark than the one that it found. */
+    private volatile Position possiblyPromised = Position.START;
+
+    private volatile boolean reachedFloor;
     private volatile boolean over;
     private boolean warned;
 
-    RecoveryGuard(HighWaterMark mark) {
+    RecoveryGuard(HighWaterMark mark, MarkReceipt receipt) {
         this.mark = mark;
+        this.receipt = receipt;
     }
 
     synchronized void watch(Disk diskPosition) {
@@ -47,8 +60,48 @@ final class RecoveryGuard {
         return over;
     }
 
-    /** Sets the floor. One peer's report is enough to confirm the mark, while replacing the mark takes every peer's. */
+    /** Sets the floor. That takes every peer's report, or one if the receipt confirms the mark. */
     synchronized void hear(List<PeerReport> reports, int peers) throws IOException {
+        discardMarkIfOld(reports);
+        if (mark.position().isPresent() && !reports.isEmpty() && receipt.confirms(mark.revision())) {
+            trustMark(Position.START);
+        } else if (reports.size() < peers) {
+            throw new IOException("%d of %d peers answer, which is too few to tell whether this disk is old"
+                    .formatted(reports.size(), peers));
+        } else if (mark.position().isPresent()) {
+            trustMark(furthestOf(reports));
+        } else {
+            trustPeers(furthestOf(reports));
+        }
+    }
+
+    /**
+     * Sets the floor on the operator's word that the mark is not old. If that was wrong, the absent peer holds another history.
+     * Terms are skipped, so that it cannot replace what is acknowledged from now on.
+     */
+    synchronized void hearWithoutTheRest(List<PeerReport> reports) throws IOException {
+        discardMarkIfOld(reports);
+        Position furthest = furthestOf(reports)
+                .orLater(mark.position()
+                        .orElseThrow(() ->
+                                new IOException("this coordinator's mark is old or lost, so it needs all its peers")));
+        trustMark(new Position(furthest.raftTerm() + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS, furthest.lastEntry()));
+    }
+
+    private void trustMark(Position furthest) throws IOException {
+        if (!receipt.confirms(mark.revision())) {
+            receipt.withdraw(); // Or an old mark could grow into it.
+        }
+        possiblyPromised = furthest;
+        floor = mark.position().orElseThrow().orLater(new Position(furthest.raftTerm(), Position.START.lastEntry()));
+        advanceMark();
+    }
+
+    private static Position furthestOf(List<PeerReport> reports) {
+        return reports.stream().map(PeerReport::position).reduce(Position.START, Position::orLater);
+    }
+
+    private void discardMarkIfOld(List<PeerReport> reports) throws IOException {
         long seenByPeers =
                 reports.stream().mapToLong(PeerReport::askersRevision).max().orElse(0);
         if (seenByPeers > mark.revision()) {
@@ -59,15 +112,6 @@ final class RecoveryGuard {
                         seenByPeers);
             }
             mark.discard(seenByPeers);
-        }
-        if (mark.position().isPresent() && !reports.isEmpty()) {
-            floor = mark.position().get();
-            advanceMark();
-        } else if (reports.size() == peers) {
-            trustPeers(reports.stream().map(PeerReport::position).reduce(Position.START, Position::orLater));
-        } else {
-            throw new IOException("%d of %d peers answer, which is too few to tell whether this disk is old"
-                    .formatted(reports.size(), peers));
         }
     }
 
@@ -82,28 +126,43 @@ final class RecoveryGuard {
                 disk.get().orLater(mark.position().orElse(Position.START)), mark.revision(), askersRevision);
     }
 
+    /** No entry that this coordinator has ever acknowledged lies beyond this. Empty while it cannot tell. */
+    synchronized Optional<Position> promised() {
+        return mark.position().filter(_ -> hasFloor()).map(possiblyPromised::orLater);
+    }
+
     /** To be called before a message is sent, and before an entry takes effect. */
     synchronized void advanceMark() throws IOException {
         if (floor == null) {
             return;
         }
         Position reached = disk.get();
-        if (!over && reached.hasLogAsLateAs(floor)) {
-            over = true;
-            LOG.info("the log reaches {}, and lacks nothing that this coordinator has promised", reached.lastEntry());
-        } else if (!over && !warned) {
+        if (reached.hasLogAsLateAs(floor)) {
+            reachedFloor = true;
+        } else if (!reachedFloor && !warned) {
             warned = true;
             LOG.warn(
                     "the log ends at {} but must reach {}; waiting for a leader elected by the others",
                     reached.lastEntry(),
                     floor.lastEntry());
         }
-        mark.moveTo(reached.orLater(over ? new Position(floor.raftTerm(), reached.lastEntry()) : floor));
+        mark.moveTo(reached.orLater(reachedFloor ? new Position(floor.raftTerm(), reached.lastEntry()) : floor));
+        if (!over && mark.position().orElseThrow().hasLogAsLateAs(possiblyPromised)) {
+            mark.keepCurrent(receipt);
+        }
+        if (!over && reachedFloor && reached.hasLogAsLateAs(possiblyPromised)) {
+            over = true;
+            LOG.info("the log reaches {}, and lacks nothing that this coordinator has promised", reached.lastEntry());
+        }
     }
 
     /** Applies as much to the vote that a candidate casts for itself. A pre-vote binds nobody to a term. */
     boolean mayVote(RequestVoteRequestProto request) {
-        return over && (request.getPreVote() || request.getCandidateTerm() > floor.raftTerm());
+        boolean lacksNothing = over
+                || (reachedFloor
+                        && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(possiblyPromised.lastEntry())
+                                >= 0);
+        return lacksNothing && (request.getPreVote() || request.getCandidateTerm() > floor.raftTerm());
     }
 
     /** The term below which leaders are refused. */

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -57,12 +58,13 @@ final class Replica implements Closeable {
     private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
     private final RecoveryGuard recoveryGuard;
+    private final PeerCensus census;
     private LedgerMachine machine;
     private Scrubber scrubber;
     private SpareDatabase spare;
     private LogCutter cutter;
     private FileSweeper sweeper;
-    private volatile StateComparison comparison;
+
     private RaftServer server;
     private RaftServer.Division raft;
     private volatile boolean closing;
@@ -74,8 +76,10 @@ final class Replica implements Closeable {
         PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());
         mark = own(new HighWaterMark(config.markDir()));
-        recoveryGuard = new RecoveryGuard(mark);
+        recoveryGuard =
+                new RecoveryGuard(mark, own(config.isAlone() ? new MarkReceipt() : new MarkReceipt(config.markDir())));
         try {
+            census = new PeerCensus(config.stateDir(), mark, recoveryGuard, peerMarks);
             if (config.isAlone()) {
                 startAlone();
             } else {
@@ -90,9 +94,10 @@ final class Replica implements Closeable {
                 cutter.cut(); // A ledger that was just repaired, restored or upgraded has no spare yet.
             }
             own(new PeriodicTask("ledger-cut", LogCutter.BETWEEN_CUTS, cutter::cut));
-            sweeper = new FileSweeper(machine, raft.getRaftLog());
+            sweeper = new FileSweeper(
+                    machine, raft.getRaftLog(), SweepLock.in(config.stateDir()).create());
             own(new PeriodicTask("ledger-sweep", FileSweeper.BETWEEN_ROUNDS, sweeper::sweep));
-            comparison = new StateComparison(machine, clients.values(), spare, imports::arePending);
+            StateComparison comparison = new StateComparison(machine, clients.values(), spare, imports::arePending);
             own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
             watchProgress();
         } catch (IOException | RuntimeException e) {
@@ -164,10 +169,7 @@ final class Replica implements Closeable {
 
     /** Reads only flags, since any lock may be held by a thread that waits for a stalled disk. */
     private boolean isSilent() {
-        return closing
-                || progress.hasStalled()
-                || machine.hasDiskFailed()
-                || (comparison != null && comparison.isOutvoted());
+        return closing || progress.hasStalled() || machine.hasDiskFailed() || machine.hasGivenWay();
     }
 
     /** A leader reads from its disk before it serves, and until then may write nothing that would show a stall. */
@@ -196,11 +198,7 @@ final class Replica implements Closeable {
         if (recoveryGuard.hasFloor()) {
             recoveryGuard.advanceMark();
         } else {
-            recoveryGuard.hear(
-                    peerMarks.values().stream()
-                            .flatMap(peerMark -> peerMark.ask().stream())
-                            .toList(),
-                    peerMarks.size());
+            census.take();
         }
     }
 
@@ -275,7 +273,8 @@ final class Replica implements Closeable {
     private void startAmongPeers() throws IOException {
         SSLContext tls = config.credentials().sslContext();
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
-        PeerPort port = own(new PeerPort(config.address(), tls, config.peers().keySet(), protocol));
+        // A backup calls it under this coordinator's own name.
+        PeerPort port = own(new PeerPort(config.address(), tls, Set.copyOf(config.members()), protocol));
         config.peers().forEach((name, address) -> clients.put(name, own(new PeerClient(name, address, tls, protocol))));
         clients.forEach((name, client) -> peerMarks.put(
                 name,

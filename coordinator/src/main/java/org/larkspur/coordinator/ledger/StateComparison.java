@@ -22,7 +22,6 @@ final class StateComparison {
     private final BooleanSupplier mayDiffer;
     private final SpareDatabase spare;
     private StateDigest settled = StateDigest.NONE;
-    private volatile boolean outvoted;
 
     StateComparison(
             LedgerMachine machine, Collection<PeerClient> peers, SpareDatabase spare, BooleanSupplier mayDiffer) {
@@ -30,11 +29,6 @@ final class StateComparison {
         this.mayDiffer = mayDiffer;
         this.machine = machine;
         this.peers = peers;
-    }
-
-    /** The ledger must then stop. Its next start sets it aside, and it is filled again like an empty disk. */
-    boolean isOutvoted() {
-        return outvoted;
     }
 
     /** No bytes if this coordinator is damaged, or cannot vote: those that outvote a leader must elect the next. */
@@ -47,17 +41,17 @@ final class StateComparison {
     void compare() {
         StateDigest own =
                 machine.digest().filter(_ -> !mayDiffer.getAsBoolean()).orElse(settled);
-        if (outvoted || (own.equals(settled) && !machine.isDamaged())) {
+        if (machine.hasGivenWay() || (own.equals(settled) && !machine.isDamaged())) {
             return;
         }
         List<StateDigest> others = askPeers();
         if (machine.isDamaged() && (isMajority(others.size()) || spare.isSound())) {
-            giveWay("its database does not hold what was written to it");
+            machine.giveWay("its database does not hold what was written to it");
         } else if (isMajority(1 + Collections.frequency(others, own))) {
             settled = own;
         } else if (others.stream()
                 .anyMatch(other -> own.contradicts(other) && isMajority(Collections.frequency(others, other)))) {
-            giveWay("its jobs differ from those on which the other coordinators agree");
+            machine.giveWay("its jobs differ from those on which the other coordinators agree");
         } else if (others.stream().filter(own::contradicts).count() == peers.size()) {
             LOG.error("no majority of the coordinators agrees on their jobs: {} and {}", own, others);
             settled = own;
@@ -74,12 +68,6 @@ final class StateComparison {
             }
         }
         return digests;
-    }
-
-    private void giveWay(String reason) {
-        LOG.error("this ledger gives way to the other copies: {}", reason);
-        machine.folder().condemn(reason);
-        outvoted = true;
     }
 
     private boolean isMajority(int coordinators) {

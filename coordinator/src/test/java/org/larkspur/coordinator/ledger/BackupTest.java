@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.larkspur.coordinator.ledger.LostDiskTest.awaitServed;
 
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -130,6 +133,57 @@ class BackupTest {
             assertThatThrownBy(() -> Backup.restore(node.config, backup)).isInstanceOf(DamagedLedger.class);
             node.start();
             cluster.leader().ada().assertDrawn(sound, 2, 1);
+        }
+    }
+
+    @Test
+    void twoOfThreeAreEnoughForABackup() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node node = cluster.leader();
+            cluster.others(node).getFirst().stop();
+            node.ada().complete(1, 1);
+
+            assertThat(Backup.take(node.config, folder.resolve("backup"), true).jobs())
+                    .isOne();
+        }
+    }
+
+    /** A pipe in place of the first copy of a result holds the backup up, as a slow disk would. */
+    @Test
+    void resultsThatExpireDuringABackupAreInIt() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            node.ada().complete(1, 1000);
+            Path pipe = LedgerFiles.of(node).results().getFirst();
+            node.ada().complete(2, 1000);
+            Files.delete(pipe);
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+
+            FutureTask<Backup.Summary> backup =
+                    new FutureTask<>(() -> Backup.take(node.config, folder.resolve("backup"), true));
+            Thread.ofPlatform().daemon().start(backup);
+            try (OutputStream _ = Files.newOutputStream(pipe)) {
+                node.ledger
+                        .replica()
+                        .append(new LedgerEntry(cluster.terms.getLast(), new Command.Age(9, 1, 9), Map.of()))
+                        .join();
+                sweepTwice(node);
+            }
+
+            assertThat(backup.get().jobs()).isEqualTo(2);
+            sweepTwice(node);
+            assertThat(LedgerFiles.of(node).results()).isEmpty();
+            node.stop();
+            assertThat(Backup.restore(node.config, folder.resolve("backup")).damaged())
+                    .isEmpty();
+        }
+    }
+
+    static void sweepTwice(Node node) throws InterruptedException {
+        for (int round = 0; round < 2; round++) {
+            node.ada().complete(0, 1);
+            node.ledger.replica().sweeper().sweep();
         }
     }
 

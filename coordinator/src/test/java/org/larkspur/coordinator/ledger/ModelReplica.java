@@ -65,6 +65,7 @@ final class ModelReplica {
     final long[] witnessed = new long[3];
     Disk disk = Disk.EMPTY;
     HighWaterMark mark;
+    MarkReceipt receipt;
     RecoveryGuard recoveryGuard;
     boolean status;
     boolean leading;
@@ -80,13 +81,15 @@ final class ModelReplica {
 
     void start() throws IOException {
         mark = new HighWaterMark(markFolder);
-        recoveryGuard = new RecoveryGuard(mark);
+        receipt = new MarkReceipt(markFolder);
+        recoveryGuard = new RecoveryGuard(mark, receipt);
         recoveryGuard.watch(() -> disk.position());
     }
 
     void crash() throws IOException {
         if (isUp()) {
             mark.close();
+            receipt.close();
         }
         mark = null;
         status = false;
@@ -97,7 +100,7 @@ final class ModelReplica {
         if (leading) {
             return false;
         }
-        if (!mayVoteIn(disk.term() + 1)) {
+        if (!mayVoteFor(new Position(disk.term() + 1, disk.position().lastEntry()))) {
             // It is refused its own vote, and told the term as any candidate would be.
             learn(termToTell());
             return false;
@@ -108,7 +111,7 @@ final class ModelReplica {
     }
 
     boolean vote(int candidate, Position of) throws IOException {
-        if (!mayVoteIn(of.raftTerm())) {
+        if (!mayVoteFor(of)) {
             return false;
         }
         learn(of.raftTerm());
@@ -165,9 +168,11 @@ final class ModelReplica {
         return recoveryGuard.hasFloor() ? Math.max(disk.term(), recoveryGuard.leastRaftTerm()) : 0;
     }
 
-    private boolean mayVoteIn(long term) {
-        return recoveryGuard.mayVote(
-                RequestVoteRequestProto.newBuilder().setCandidateTerm(term).build());
+    private boolean mayVoteFor(Position candidate) {
+        return recoveryGuard.mayVote(RequestVoteRequestProto.newBuilder()
+                .setCandidateTerm(candidate.raftTerm())
+                .setCandidateLastEntry(candidate.lastEntry().toProto())
+                .build());
     }
 
     private void write(Disk next) throws IOException {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.larkspur.testing.KnownIssue;
 
 class RecoveryGuardTest {
     @TempDir
@@ -22,6 +21,7 @@ class RecoveryGuardTest {
     private Position disk = at(5, 5, 100);
     private long witnessed;
     private HighWaterMark mark;
+    private MarkReceipt receipt;
     private RecoveryGuard recoveryGuard;
 
     @BeforeEach
@@ -33,6 +33,7 @@ class RecoveryGuardTest {
     @AfterEach
     void close() throws IOException {
         mark.close();
+        receipt.close();
     }
 
     @Test
@@ -96,7 +97,6 @@ class RecoveryGuardTest {
     }
 
     @Test
-    @KnownIssue("L15: a machine that is restored with its mark votes, if the only peer that knows better is down")
     void aMachineThatWasRolledBackWholeDoesNotVote() throws IOException {
         byte[] backup = Files.readAllBytes(folder.resolve(HighWaterMark.FILE));
         witnessed = mark.revision();
@@ -105,17 +105,38 @@ class RecoveryGuardTest {
 
         disk = at(5, 5, 100);
         Files.write(folder.resolve(HighWaterMark.FILE), backup);
-        restart();
+        assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
 
         assertThat(recoveryGuard.mayVote(vote(6))).isFalse();
     }
 
+    @Test
+    void afterARebootItVotesOnlyForALogThatLacksNothingAnyPeerHolds() throws IOException {
+        Files.delete(MarkReceipt.fileFor(folder));
+        assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
+        assertThat(recoveryGuard.promised()).isEmpty();
+
+        Position furthest = at(5, 5, 107);
+        recoveryGuard.hear(List.of(new PeerReport(disk, 0, 0), new PeerReport(furthest, 0, 0)), 2);
+
+        assertThat(recoveryGuard.isOver()).isFalse();
+        assertThat(recoveryGuard.promised()).contains(furthest);
+        for (Position log : List.of(disk, furthest)) {
+            assertThat(recoveryGuard.mayVote(vote(6).toBuilder()
+                            .setCandidateLastEntry(log.lastEntry().toProto())
+                            .build()))
+                    .isEqualTo(log.equals(furthest));
+        }
+        assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
+    }
+
     private void restart() throws IOException {
         if (mark != null) {
-            mark.close();
+            close();
         }
         mark = new HighWaterMark(folder);
-        recoveryGuard = new RecoveryGuard(mark);
+        receipt = new MarkReceipt(folder);
+        recoveryGuard = new RecoveryGuard(mark, receipt);
         recoveryGuard.watch(() -> disk);
         if (mark.position().isPresent()) {
             recoveryGuard.hear(List.of(new PeerReport(Position.START, 0, witnessed)), 2);

@@ -45,6 +45,7 @@ class SeededElectionsTest {
 
     private int proposals;
     private boolean withSnapshots;
+    private boolean withUnseenRestores;
 
     static IntStream seeds() {
         String[] ends = System.getProperty("seeds", "1-12").split("-", -1);
@@ -79,6 +80,13 @@ class SeededElectionsTest {
     @MethodSource("seeds")
     void norWithSnapshotsAndDamagedLogs(int seed, @TempDir Path folder) throws IOException {
         withSnapshots = true;
+        noLeaderLacksWhatWasAcknowledged(seed, folder);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void norWithRebootsAndRestoresThatNoPeerHasSeen(int seed, @TempDir Path folder) throws IOException {
+        withUnseenRestores = true;
         noLeaderLacksWhatWasAcknowledged(seed, folder);
     }
 
@@ -219,6 +227,9 @@ class SeededElectionsTest {
         }
         boolean mayLose = isMended();
         node.crash();
+        if (withUnseenRestores && random.nextBoolean()) {
+            Files.delete(MarkReceipt.fileFor(node.markFolder));
+        }
         if (harm == 1 || !mayLose) {
             return;
         }
@@ -226,6 +237,8 @@ class SeededElectionsTest {
         node.disk = harm == 2 ? Disk.EMPTY : backup.disk();
         if (harm == 4) {
             Files.delete(mark);
+        } else if (withUnseenRestores && harm != 2) {
+            Files.write(mark, backup.mark());
         } else if (harm == 5 && peersOf(node).stream().allMatch(peer -> peer.witnessed[node.id] > backup.revision())) {
             Files.write(mark, backup.mark());
         }

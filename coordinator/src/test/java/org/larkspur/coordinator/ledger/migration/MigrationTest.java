@@ -81,6 +81,7 @@ class MigrationTest {
             for (Node node : cluster.others(late)) {
                 new OldLedger().writeTo(ledgerOf(node));
                 node.start();
+                Files.createFile(node.stateDir.resolve("go-on-without-" + late.name));
             }
             CatchUpTest.cutTheLog(cluster, cluster.leader());
             late.start();

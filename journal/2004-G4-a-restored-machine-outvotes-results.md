@@ -1,0 +1,42 @@
+# G4: a restored machine outvoted completed jobs, and the sound coordinator stayed stuck
+
+Found by an independent model-run test of backup and restore. The first half was known as L15 ([1861](1861-what-cannot-be-told-apart.md)).
+
+One coordinator is down. A second is snapshotted, and three jobs complete. All stop, the snapshot is put back, and the two that lack the jobs start first.
+They elected a leader, and the jobs were 404. The third, once back, applied nothing, logged nothing and called itself a follower.
+
+## Causes
+
+`RecoveryGuard.hear` took one peer's silence about a later mark for proof that there was none. That peer may have been away or emptied, or have lost the file in which it notes the mark (N11).
+And Ratis gives up no entry that it has committed, so the third turned down every append.
+
+## The fix
+
+A peer's report can now only refute a mark. A coordinator waits for both peers, answers no client until its log is as long as the furthest of theirs, and meanwhile votes only for such a log.
+It must be allowed that vote: after a loss of power all three are in this state, and only one has the longest log.
+
+Waiting at every start would turn a crashed process into an outage whenever another coordinator is down. So each write of the mark also leaves a receipt in the temporary folder: a hash of the revision,
+the boot id and the first process's start time. Disks that are put back no longer match it, and a machine that is put back has another boot id. With a matching receipt one peer is enough, as before.
+
+An operator ends the wait with the file `go-on-without-NAME`. It counts only if it is made while the coordinator runs, since a snapshot could bring an earlier one back.
+The two then skip a million Raft terms. Otherwise, after a mistaken consent, the third could return with a later term and condemn both.
+
+A follower whose last applied entry cannot lie in one log with an entry of its leader sets its ledger aside, says so, and catches up.
+
+## What it costs
+
+- **After a loss of power in which one machine dies, the other two no longer go on by themselves.** They need the third, an empty replacement of it, or the file. The same holds at the first start of this release, which has no receipt yet.
+- One write of 32 bytes, not synced, beside each synced write of the mark.
+
+## Not taken
+
+| Design | Against |
+|---|---|
+| Sites witness each entry that one coordinator lacks, before it is acknowledged | With one coordinator and most sites down nothing could be written, not even that a job has failed after 120 s. Each change of the sites changes the quorum |
+| Sites witness the position with each heartbeat | Jobs of the last second stay unprotected, and the case needs little more |
+| Wait only if the peer that answers is behind the mark | It is not, if the snapshot was taken as that peer went down |
+| The mark file's change time as the receipt | A volume's snapshot brings that back too |
+
+A snapshot of a running machine's memory still cannot be told from a pause. And if one machine is restored while the only other that held a job is emptied, no copy and no trace of that job is left.
+
+Tests: `RestoredMachineTest`, `RecoveryGuardTest`, and `SeededElectionsTest.norWithRebootsAndRestoresThatNoPeerHasSeen`.
