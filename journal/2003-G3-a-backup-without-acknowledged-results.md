@@ -10,7 +10,7 @@ Now it asks all three, its own included, what they have promised. `RecoveryGuard
 ([G4](2004-G4-a-restored-machine-outvotes-results.md)), and only answers count. The cost: a stopped coordinator is no witness for itself, so a backup of one needs both others up.
 
 **Jobs that expired during a backup were kept without their results.** The sweeper deleted the files, and `Backup` excused a missing file if the job had gone too.
-That excuse is removed. A backup holds a shared lock on `backup.lock`, and the sweeper deletes nothing meanwhile.
+That excuse is removed. A backup holds a shared lock on `backup.lock`, and meanwhile the sweeper moves files to `expired/`, where the backup finds them. Its next round without a backup deletes them.
 
 | Also considered | Against |
 |---|---|

@@ -39,6 +39,7 @@ public final class Backup {
     }
 
     private final Path source;
+    private final LedgerFolder sourceFolder;
     private final ResultFiles sourceFiles;
     private final List<JobId> damaged = new ArrayList<>();
     private long jobs;
@@ -49,6 +50,7 @@ public final class Backup {
             throw new IOException(parentOfFiles + " holds no ledger's database");
         }
         source = database;
+        sourceFolder = new LedgerFolder(parentOfFiles);
         sourceFiles = new ResultFiles(parentOfFiles);
     }
 
@@ -96,8 +98,14 @@ public final class Backup {
                 Closeable _ = () -> FileUtils.deleteFully(draft.root())) {
             FileUtils.deleteFully(draft.root());
             Durable.createFolder(draft.snapshot());
+            if (config.isAlone()) {
+                Durable.createFolder(draft.spare());
+            }
             Summary summary = backup.copyTo(draft.database(), draft.root());
             HistoryLoss.record(draft.database());
+            if (config.isAlone()) {
+                Durable.copy(draft.database(), draft.spareDatabase());
+            }
             long term = Math.max(
                     LedgerDatabase.lastEntryIn(draft.database()).getTerm(),
                     markOf(config).map(Position::raftTerm).orElse(0L));
@@ -109,7 +117,9 @@ public final class Backup {
             }
             Durable.move(draft.root(), ledger.root());
             for (Path mark : LedgerFolder.list(config.markDir(), "")) {
-                if (mark.endsWith(HighWaterMark.FILE) || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
+                if (mark.endsWith(HighWaterMark.FILE)
+                        || mark.endsWith(StoredMembers.RECORD)
+                        || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
                     Files.delete(mark);
                     Durable.sync(config.markDir());
                 }
@@ -177,6 +187,7 @@ public final class Backup {
     /** The rows stay exactly as one entry left them, so that a leader's log can carry on from the copy. */
     private Summary copyTo(Path database, Path parentOfFiles) throws IOException, InterruptedException {
         LedgerDatabase.copy(source, database, () -> true);
+        PieceSources.mendFromSpare(database, sourceFolder.spareDatabase());
         ResultFiles files = new ResultFiles(parentOfFiles);
         try (JobTable copy = new JobTable(database)) {
             copy.forEach((row, contents) -> {
@@ -209,11 +220,20 @@ public final class Backup {
     private boolean copyFile(Piece piece, ResultFiles files) throws IOException {
         byte[] content;
         try {
-            content = sourceFiles.read(piece);
+            content = read(piece);
         } catch (IOException goneOrDamaged) {
             return false;
         }
         files.store(content);
         return true;
+    }
+
+    /** The job may have expired since its row was copied. */
+    private byte[] read(Piece piece) throws IOException {
+        try {
+            return sourceFiles.read(piece);
+        } catch (IOException goneOrDamaged) {
+            return new ResultFiles(sourceFolder.expired()).read(piece);
+        }
     }
 }

@@ -5,12 +5,15 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.FileUtils;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +26,19 @@ final class FileSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(FileSweeper.class);
     static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(10);
 
+    /** A lone coordinator has nobody to fetch a file from again, so it deletes none on the word of one database. */
+    interface SecondOpinion {
+        boolean namesFile(String name, long asOfIndex) throws IOException;
+    }
+
     private final LedgerMachine machine;
+    private final SecondOpinion spare;
     private final RaftLog log;
     private final SweepLock lock;
     private long endOfLogAtMarking = RaftLog.INVALID_LOG_INDEX;
 
-    FileSweeper(LedgerMachine machine, RaftLog log, SweepLock lock) {
+    FileSweeper(LedgerMachine machine, RaftLog log, SweepLock lock, SecondOpinion spare) {
+        this.spare = spare;
         this.lock = lock;
         this.machine = machine;
         this.log = log;
@@ -38,8 +48,14 @@ final class FileSweeper {
         try {
             long applied = machine.table().lastEntry().getIndex();
             if (applied > endOfLogAtMarking) {
-                try (Closeable _ = lock.holdForSweep()) {
-                    deleteMarked(applied);
+                Optional<Closeable> noBackup = lock.holdForSweep();
+                if (noBackup.isEmpty()) {
+                    removeMarked(applied, this::keepForBackup);
+                } else {
+                    try (Closeable _ = noBackup.get()) {
+                        FileUtils.deleteFully(machine.folder().expired());
+                        removeMarked(applied, Files::deleteIfExists);
+                    }
                 }
                 mark();
             }
@@ -49,7 +65,7 @@ final class FileSweeper {
     }
 
     /** The log is read before the table, so that an entry which is applied meanwhile is seen in one of them. */
-    private void deleteMarked(long applied) throws IOException {
+    private void removeMarked(long applied, ResultFiles.Removal removal) throws IOException {
         List<String> marked = machine.files().unwanted();
         Set<String> inLog = new HashSet<>();
         for (long index = applied + 1; !marked.isEmpty() && index < log.getNextIndex(); index++) {
@@ -60,7 +76,22 @@ final class FileSweeper {
             LedgerEntry.filesNamedBy(logged).forEach(piece -> inLog.add(piece.hash()));
         }
         for (String name : marked) {
-            machine.files().settle(name, inLog.contains(name) || machine.ask(table -> table.namesFile(name)));
+            machine.files()
+                    .settle(
+                            name,
+                            inLog.contains(name)
+                                    || machine.ask(table -> table.namesFile(name))
+                                    || spare.namesFile(name, applied),
+                            removal);
+        }
+    }
+
+    private void keepForBackup(Path file) throws IOException {
+        LedgerFolder folder = machine.folder();
+        Path kept = folder.expired().resolve(folder.root().relativize(file));
+        if (Files.exists(file)) {
+            Durable.createFolder(kept.getParent());
+            Files.move(file, kept, StandardCopyOption.ATOMIC_MOVE);
         }
     }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.protocol.disk.Durable;
@@ -33,10 +34,8 @@ final class HighWaterMark implements Closeable {
         file = new RandomAccessFile(folder.resolve(FILE).toFile(), "rw");
         Durable.sync(folder);
         if (file.length() == BYTES + Integer.BYTES) {
-            byte[] content = new byte[BYTES];
-            file.readFully(content);
-            if (file.readInt() == Checksum.of(content)) {
-                ByteBuffer in = ByteBuffer.wrap(content);
+            ByteBuffer in = ByteBuffer.wrap(BadSectors.readAround(folder.resolve(FILE)));
+            if (in.getInt(BYTES) == Checksum.of(Arrays.copyOf(in.array(), BYTES))) {
                 position = Position.read(in);
                 ledTerm = in.getLong();
                 revision = in.getLong();

@@ -17,7 +17,7 @@ public final class HistoryLoss {
     private HistoryLoss() {}
 
     /** The mark depends only on the database, so it is the same wherever one backup is restored. */
-    static void record(Path database) throws IOException {
+    public static void record(Path database) throws IOException {
         try (JobTable table = new JobTable(database)) {
             byte[] earlier = table.valuesWithPrefix(KEY).getOrDefault(KEY, new byte[0]);
             String loss = "%s %s %s %s".formatted(Sha256.hex(earlier), table.lastEntry(), table.term(), table.hash());

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,10 @@ import org.larkspur.algebra.id.JobId;
 /** The jobs and their small pieces, in the database. Only unfinished jobs are on the heap as well. Not thread-safe. */
 final class JobRows {
     private static final String SELECT = "SELECT json, hash, number FROM jobs ";
+    private static final String OF_ANALYST = "INDEXED BY by_analyst WHERE analyst = ?1 AND ";
+    private static final String OLDER = "accepted_at <= ?2 AND (accepted_at < ?2 OR id < ?3)";
+    private static final Comparator<JobCursor> LIST_ORDER =
+            Comparator.comparingLong(JobCursor::acceptedAt).thenComparing(JobCursor::id);
 
     /** @param number counts the rows of this database, and may differ at another coordinator */
     record Stored(long number, JobRow row, long hash) {}
@@ -74,10 +79,41 @@ final class JobRows {
                         key(requestId));
     }
 
+    /** The index has no twin. A page is believed if it is in order, and with those before and after it makes up the analyst's jobs. */
     List<Stored> newestOf(AnalystId analyst, JobCursor before, int limit) throws IOException {
+        List<Stored> page = pageOf(analyst, before, limit);
+        JobCursor last = before;
+        for (Stored stored : page) {
+            JobCursor next = JobCursor.at(stored.row().job());
+            if (LIST_ORDER.compare(next, last) >= 0) {
+                throw new DamagedLedger("the index by_analyst is out of order");
+            }
+            last = next;
+        }
+        long newer = countOf(analyst, "accepted_at >= ?2 AND (accepted_at > ?2 OR id >= ?3)", before);
+        long older = page.size() < limit ? 0 : countOf(analyst, OLDER, last);
+        long running = unfinished.values().stream()
+                .filter(stored -> stored.row().job().analyst().equals(analyst))
+                .count();
+        if (newer + page.size() + older != shares.jobsOf(analyst) + running) {
+            throw new DamagedLedger("the index by_analyst has lost a job");
+        }
+        return page;
+    }
+
+    private long countOf(AnalystId analyst, String condition, JobCursor cursor) throws IOException {
+        return database.list(
+                        "SELECT count(*) FROM jobs " + OF_ANALYST + condition,
+                        row -> row.getLong(1),
+                        analyst.name(),
+                        cursor.acceptedAt(),
+                        cursor.id())
+                .getFirst();
+    }
+
+    private List<Stored> pageOf(AnalystId analyst, JobCursor before, int limit) throws IOException {
         return select(
-                "INDEXED BY by_analyst WHERE analyst = ?1 AND accepted_at <= ?2 AND (accepted_at < ?2 OR id < ?3)"
-                        + " ORDER BY accepted_at DESC, id DESC LIMIT ?4",
+                OF_ANALYST + OLDER + " ORDER BY accepted_at DESC, id DESC LIMIT ?4",
                 job -> job.analyst().equals(analyst),
                 analyst.name(),
                 before.acceptedAt(),
@@ -113,7 +149,7 @@ final class JobRows {
             long ofRows = auditedHash;
             audited = 0;
             auditedHash = 0;
-            LedgerDatabase.requireTotals(database, ofRows);
+            DatabaseCheck.requireTotals(database, ofRows);
         }
         return next;
     }

@@ -235,6 +235,10 @@ public final class JobTable implements Closeable {
         return bytes;
     }
 
+    synchronized long numberOf(JobId id) throws IOException {
+        return rows.find(id).orElseThrow().number();
+    }
+
     /** Puts back the bytes that a small piece had, unless the job has dropped it since. */
     synchronized void mend(JobRow.Place place, byte[] bytes) throws IOException {
         Optional<Stored> stored = rows.find(place.job());

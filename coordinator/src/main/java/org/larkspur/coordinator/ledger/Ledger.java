@@ -224,7 +224,7 @@ public final class Ledger implements Closeable {
             try {
                 Thread.sleep(WATCH_PERIOD);
                 replica.checkRecoveryGuard();
-                if (replica.info().isLeaderReady()) {
+                if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
                 }
             } catch (InterruptedException _) {
@@ -256,6 +256,7 @@ public final class Ledger implements Closeable {
             while (!held.isOver()
                     && replica.info().isLeader()
                     && replica.info().getCurrentTerm() == raftTerm
+                    && !replica.machine().shouldLetAnotherLead()
                     && replica.hearsMajority()) {
                 Thread.sleep(WATCH_PERIOD);
                 held.keepTime(System.nanoTime());

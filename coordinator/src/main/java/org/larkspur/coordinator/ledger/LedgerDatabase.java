@@ -4,11 +4,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.larkspur.protocol.disk.Durable;
@@ -26,7 +25,7 @@ public final class LedgerDatabase {
      * An index that says "there is none" cannot be checked against a hash, so each of those has a twin. The tables come
      * before the indexes, as in a {@link #copy}, so that each begins on the same page in every ledger.
      */
-    private static final String SCHEMA = """
+    static final String SCHEMA = """
             PRAGMA auto_vacuum = INCREMENTAL;
             BEGIN;
             CREATE TABLE head (key TEXT PRIMARY KEY, json BLOB, hash INTEGER) WITHOUT ROWID;
@@ -89,55 +88,37 @@ public final class LedgerDatabase {
             database.script("PRAGMA synchronous = OFF");
             database.run("VACUUM INTO ?", to.toAbsolutePath().toString());
         }
-        check(to, wanted);
+        DatabaseCheck.whole(to, wanted);
     }
 
     /**
      * Copies a damaged file that nobody writes to, and gives the copy a new ledger's first page. Nothing can be read
      * without that page, and it holds only the schema. The copy is fit only for reading.
      */
-    static void copyWithSoundSchema(Path damaged, Path to) throws IOException {
+    private static void copyWithSoundSchema(Path damaged, Path to) throws IOException {
         ByteBuffer page = ByteBuffer.wrap(Files.readAllBytes(create(to)));
         page.limit(page.getShort(PAGE_SIZE_AT)).putInt(PAGE_COUNT_AT, 0);
         for (String part : List.of("", "-wal")) {
             if (Files.exists(Path.of(damaged + part))) {
-                Files.copy(Path.of(damaged + part), Path.of(to + part), StandardCopyOption.REPLACE_EXISTING);
+                BadSectors.copyAround(Path.of(damaged + part), Path.of(to + part));
             }
         }
         Files.write(to, Arrays.copyOf(page.array(), page.limit()), StandardOpenOption.WRITE);
     }
 
-    /** Reads every page, and proves that the indexes match the rows, and that the rows are all those that were written. */
-    static void check(Path file, BooleanSupplier wanted) throws IOException {
-        try (Database database = Database.toRead(file)) {
-            database.continueWhile(wanted);
-            String verdict = database.list("PRAGMA integrity_check(1)", row -> row.getString(1))
-                    .getFirst();
-            if (!verdict.equals("ok")) {
-                throw new DamagedLedger(file + ": " + verdict);
-            }
-            database.run("BEGIN");
-            LongAdder sum = new LongAdder();
-            database.list("SELECT json, hash FROM jobs", row -> {
-                sum.add(Hashed.read(row).hash);
-                return null;
-            });
-            requireTotals(database, sum.sum());
+    /** Opens a {@linkplain #copyWithSoundSchema copy} of a file that may be damaged, if anything of it can be read. */
+    static Optional<Database> openCopyOf(Path damaged, Path readable) throws IOException {
+        if (Files.notExists(damaged)) {
+            return Optional.empty();
         }
-    }
-
-    /** Checks all that is not a job, and that the jobs' hashes add up to what was written. */
-    static void requireTotals(Database database, long ofJobs) throws IOException {
-        Head head = Head.readFrom(database);
-        long ofShares =
-                hashesIn(database, "shares").stream().mapToLong(Long::longValue).sum();
-        if (ofJobs + ofShares != head.hash()
-                || hashesIn(database, "site_values").size() != head.values()) {
-            throw new DamagedLedger(database.file() + " does not hold the rows that were written to it");
+        copyWithSoundSchema(damaged, readable);
+        try {
+            Database database = Database.toRead(readable);
+            // Without this SQLite reads nothing of a file that has lost its last pages.
+            database.script("PRAGMA writable_schema = ON");
+            return Optional.of(database);
+        } catch (DamagedLedger unreadable) {
+            return Optional.empty();
         }
-    }
-
-    private static List<Long> hashesIn(Database database, String table) throws IOException {
-        return database.list("SELECT json, hash FROM " + table, row -> Hashed.read(row).hash);
     }
 }

@@ -60,6 +60,11 @@ public record LedgerFolder(Path root) {
         return root.resolve(ResultFiles.FOLDER);
     }
 
+    /** Holds the files that no job names any more, for as long as a backup may need them. */
+    Path expired() {
+        return root.resolve("expired");
+    }
+
     long usableBytes() throws IOException {
         return Files.getFileStore(root).getUsableSpace();
     }

@@ -49,6 +49,8 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile boolean damaged;
     private volatile boolean diskFailed;
     private volatile boolean givenWay;
+    private volatile boolean snapshotIsWanted;
+    private volatile boolean hasSoundPeer;
 
     LedgerMachine(LedgerFolder folder, RecoveryGuard recoveryGuard) {
         this.folder = folder;
@@ -77,6 +79,19 @@ final class LedgerMachine extends BaseStateMachine {
 
     boolean isDamaged() {
         return damaged;
+    }
+
+    void noteRefusedSnapshot() {
+        snapshotIsWanted = true;
+    }
+
+    void noteSoundPeers(int count) {
+        hasSoundPeer = count > 0;
+    }
+
+    /** A follower needs a snapshot that this database cannot give, and another coordinator could. The log and the vote are sound. */
+    boolean shouldLetAnotherLead() {
+        return damaged && snapshotIsWanted && hasSoundPeer;
     }
 
     /** The ledger then stops. Its next start sets it aside, and it is filled again like an empty disk. */

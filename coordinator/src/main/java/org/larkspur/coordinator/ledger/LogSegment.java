@@ -3,7 +3,6 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,7 +146,7 @@ public record LogSegment(Path file, long first, List<LogEntryProto> entries, int
 
     /** Every entry that passes its checksum, with its command, on either side of any damage. */
     public static List<LogEntryProto> soundEntriesIn(Path file) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        byte[] bytes = BadSectors.readAround(file);
         List<LogEntryProto> sound = new ArrayList<>();
         int at = HEADER.length;
         while (at < bytes.length) {
@@ -212,7 +211,7 @@ public record LogSegment(Path file, long first, List<LogEntryProto> entries, int
     }
 
     private static LogSegment read(Path file, long first, long namedLast) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        byte[] bytes = BadSectors.readAround(file);
         List<LogEntryProto> entries = new ArrayList<>();
         int at = 0;
         if (bytes.length >= HEADER.length && Arrays.equals(bytes, 0, HEADER.length, HEADER, 0, HEADER.length)) {

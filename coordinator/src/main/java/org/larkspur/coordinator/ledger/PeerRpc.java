@@ -30,6 +30,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
@@ -204,7 +205,16 @@ final class PeerRpc implements RaftServerRpc {
         if (silent.getAsBoolean()) {
             throw new IOException("this coordinator is stopping");
         }
+        if (machine.shouldLetAnotherLead() && hasCommittedItsLog()) {
+            throw new IOException("this coordinator's database is damaged, so it lets another lead");
+        }
         return clients.get(peer);
+    }
+
+    /** Until then it would vote for nobody else. */
+    private boolean hasCommittedItsLog() throws IOException {
+        RaftLog log = server.getDivision(machine.getGroupId()).getRaftLog();
+        return log.getLastCommittedIndex() >= log.getNextIndex() - 1;
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {

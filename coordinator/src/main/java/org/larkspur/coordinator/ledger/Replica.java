@@ -95,7 +95,10 @@ final class Replica implements Closeable {
             }
             own(new PeriodicTask("ledger-cut", LogCutter.BETWEEN_CUTS, cutter::cut));
             sweeper = new FileSweeper(
-                    machine, raft.getRaftLog(), SweepLock.in(config.stateDir()).create());
+                    machine,
+                    raft.getRaftLog(),
+                    SweepLock.in(config.stateDir()).create(),
+                    config.isAlone() ? this::spareNamesFile : (_, _) -> false);
             own(new PeriodicTask("ledger-sweep", FileSweeper.BETWEEN_ROUNDS, sweeper::sweep));
             StateComparison comparison = new StateComparison(machine, clients.values(), spare, imports::arePending);
             own(new PeriodicTask("ledger-compare", BETWEEN_COMPARISONS, comparison::compare));
@@ -252,6 +255,13 @@ final class Replica implements Closeable {
                     this::replicated);
         }
         own(new PeriodicTask("ledger-progress", ProgressWatch.BETWEEN_CHECKS, this::checkProgress));
+    }
+
+    private boolean spareNamesFile(String name, long index) throws IOException {
+        if (!spare.hasReached(index)) {
+            cutter.cut();
+        }
+        return spare.namesFile(name, index);
     }
 
     private long replicated() {

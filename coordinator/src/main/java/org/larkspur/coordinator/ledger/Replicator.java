@@ -216,11 +216,12 @@ final class Replicator extends LogAppenderBase {
     }
 
     private void sendSnapshot() throws IOException, InterruptedException {
-        if (machine.isDamaged()) {
-            throw new IOException("it needs a snapshot, and this database is damaged");
-        }
         // No copy is made for a follower that is down.
         keepAlive();
+        if (machine.isDamaged()) {
+            machine.noteRefusedSnapshot();
+            throw new IOException("it needs a snapshot, and this database is damaged");
+        }
         long kept = machine.table().lastEntry().getIndex();
         BooleanSupplier goOn = () -> {
             rpc().needs().note(getFollowerId(), kept);

@@ -26,6 +26,10 @@ public final class ResultFiles {
     public static final String FOLDER = "files";
     static final String SPARE = "spare";
 
+    interface Removal {
+        void remove(Path file) throws IOException;
+    }
+
     private final List<Path> folders;
 
     /** How many writers have yet to get each file's entry into the log. */
@@ -112,6 +116,22 @@ public final class ResultFiles {
         }
     }
 
+    /** Copies each file that only one of two folders has, as after an upgrade or the loss of a folder. */
+    void completeBothCopies() throws IOException {
+        for (Path folder : folders.size() > 1 ? folders : List.<Path>of()) {
+            for (Path file : LedgerFolder.list(folder, "")) {
+                String name = file.getFileName().toString();
+                if (Files.isRegularFile(file)
+                        && folders.stream().anyMatch(other -> Files.notExists(other.resolve(name)))) {
+                    byte[] bytes = BadSectors.readAround(file);
+                    if (Piece.of(bytes).hash().equals(name)) {
+                        store(bytes);
+                    }
+                }
+            }
+        }
+    }
+
     List<Path> folders() {
         return folders;
     }
@@ -191,11 +211,11 @@ public final class ResultFiles {
         return List.copyOf(unwanted);
     }
 
-    /** Deletes a file that is still marked as unwanted, unless something names it after all. */
-    synchronized void settle(String name, boolean isNamed) throws IOException {
+    /** Removes a file that is still marked as unwanted, unless something names it after all. */
+    synchronized void settle(String name, boolean isNamed, Removal removal) throws IOException {
         if (unwanted.remove(name) && !isNamed) {
             for (Path folder : folders) {
-                Files.deleteIfExists(folder.resolve(name));
+                removal.remove(folder.resolve(name));
             }
         }
     }

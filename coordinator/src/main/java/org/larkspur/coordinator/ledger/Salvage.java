@@ -1,17 +1,18 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,14 +29,16 @@ final class Salvage {
     }
 
     private final Database damaged;
-    /** That one and the other database, whose rows have the same numbers. */
-    private final List<Database> copies;
+    private final PieceSources pieces;
+
+    /** The jobs of which a piece is nowhere. */
+    private final Set<JobId> incomplete = new LinkedHashSet<>();
 
     private long latestEnd;
 
-    private Salvage(Database damaged, List<Database> copies) {
+    private Salvage(Database damaged, PieceSources pieces) {
         this.damaged = damaged;
-        this.copies = copies;
+        this.pieces = pieces;
     }
 
     /**
@@ -46,21 +49,16 @@ final class Salvage {
     static boolean write(LedgerFolder from, LedgerFolder to, Optional<Position> promised) throws IOException {
         new ResultFiles(from.root()).shareWith(to.root());
         List<LogSegment> segments = LogSegment.readAll(from.log());
-        Predicate<TermIndex> leadsToTheMark = last -> reaches(last, continuing(last, segments), promised);
-        TermIndex last = TermIndex.INITIAL_VALUE;
-        // A log that has never been cut needs no database.
-        if (!leadsToTheMark.test(last)) {
-            if (!copyRows(from, to.database(), leadsToTheMark)) {
-                applySoundEntries(segments, to.database());
-                HistoryLoss.record(to.database());
-                return false;
-            }
-            last = LedgerDatabase.lastEntryIn(to.database());
+
+        if (!copyRows(from, segments, to.database(), promised)) {
+            applySoundEntries(segments, to.database());
+            HistoryLoss.record(to.database());
+            return false;
         }
-        for (LogSegment segment : continuing(last, segments)) {
-            Durable.copy(
-                    segment.file(),
-                    Durable.createFolder(to.log()).resolve(segment.file().getFileName()));
+        for (LogSegment segment : continuing(LedgerDatabase.lastEntryIn(to.database()), segments)) {
+            Durable.write(
+                    Durable.createFolder(to.log()).resolve(segment.file().getFileName()),
+                    BadSectors.readAround(segment.file()));
         }
         return true;
     }
@@ -97,7 +95,8 @@ final class Salvage {
         }
     }
 
-    private static boolean reaches(TermIndex snapshot, List<LogSegment> continuing, Optional<Position> promised) {
+    private static boolean reaches(TermIndex snapshot, List<LogSegment> segments, Optional<Position> promised) {
+        List<LogSegment> continuing = continuing(snapshot, segments);
         return promised.filter(new StoredLedger(snapshot, continuing, continuing)::reaches)
                 .isPresent();
     }
@@ -112,25 +111,38 @@ final class Salvage {
         }
     }
 
-    /** @return whether one of the databases had lost no row, and is recent enough. If not, the sound rows of both are copied */
-    private static boolean copyRows(LedgerFolder from, Path to, Predicate<TermIndex> isRecentEnough)
+    /** @return whether the rows, with the log, hold all that the mark or either database knows of. If not, the sound rows of both are copied */
+    private static boolean copyRows(LedgerFolder from, List<LogSegment> segments, Path to, Optional<Position> promised)
             throws IOException {
         Path readable = to.resolveSibling("readable");
         List<Database> copies = new ArrayList<>();
         try {
             for (Path file : List.of(from.database(), from.spareDatabase())) {
-                open(file, readable.resolve(from.root().relativize(file))).ifPresent(copies::add);
+                LedgerDatabase.openCopyOf(file, readable.resolve(from.root().relativize(file)))
+                        .ifPresent(copies::add);
+            }
+            PieceSources pieces = new PieceSources(copies, segments);
+            Optional<Position> known = promised;
+            for (Database copy : copies) {
+                Position held =
+                        new Position(0, headOf(copy).map(Head::lastEntry).orElse(TermIndex.INITIAL_VALUE));
+                known = known.map(held::orLater);
             }
             for (Database copy : copies) {
                 try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
-                    if (new Salvage(copy, copies).copyTo(table) && isRecentEnough.test(table.lastEntry())) {
+                    if (new Salvage(copy, pieces).copyTo(table) && reaches(table.lastEntry(), segments, known)) {
                         return true;
                     }
                 }
             }
+            // A log that has never been cut needs no database.
+            if (reaches(TermIndex.INITIAL_VALUE, segments, known)) {
+                LedgerDatabase.create(to);
+                return true;
+            }
             try (JobTable table = new JobTable(LedgerDatabase.create(to))) {
                 for (Database copy : copies.reversed()) {
-                    new Salvage(copy, copies).copyTo(table);
+                    new Salvage(copy, pieces).copyTo(table);
                 }
             }
             return false;
@@ -142,23 +154,8 @@ final class Salvage {
         }
     }
 
-    private static Optional<Database> open(Path damaged, Path readable) throws IOException {
-        if (Files.notExists(damaged)) {
-            return Optional.empty();
-        }
-        LedgerDatabase.copyWithSoundSchema(damaged, readable);
-        try {
-            Database database = Database.toRead(readable);
-            // Without this SQLite reads nothing of a file that has lost its last pages.
-            database.script("PRAGMA writable_schema = ON");
-            return Optional.of(database);
-        } catch (DamagedLedger unreadable) {
-            return Optional.empty();
-        }
-    }
-
     private boolean copyTo(JobTable table) throws IOException {
-        Optional<Head> head = head();
+        Optional<Head> head = headOf(damaged);
         forEachSoundRow("jobs", (number, hashed) -> {
             JobRow row = hashed.as(JobRow.class);
             latestEnd = Math.max(latestEnd, row.endedOnClock());
@@ -178,12 +175,15 @@ final class Salvage {
         table.resumeFrom(head.map(Head::term).orElse(0L), head.map(Head::clock).orElse(latestEnd), values);
         table.commit(head.map(Head::lastEntry).orElse(TermIndex.INITIAL_VALUE));
         table.flush();
+        if (!incomplete.isEmpty()) {
+            LOG.error("no sound copy is left of a part of each of these jobs: {}", incomplete);
+        }
         return head.isPresent()
                 && head.get().hash() == table.hash()
                 && head.get().values() == values.size();
     }
 
-    private Optional<Head> head() throws IOException {
+    private static Optional<Head> headOf(Database damaged) throws IOException {
         try {
             return Optional.of(Head.readFrom(damaged));
         } catch (DamagedLedger _) {
@@ -193,17 +193,11 @@ final class Salvage {
 
     /** A piece is checked whenever it is read, so a damaged one costs only itself. */
     private byte[] bytesAt(long number, JobRow.Place place) throws IOException {
-        for (Database copy : copies) {
-            try {
-                byte[] bytes = JobRows.bytesAt(copy, number, place);
-                if (place.piece().matches(bytes)) {
-                    return bytes;
-                }
-            } catch (DamagedLedger _) {
-                // The other may have it.
-            }
+        Optional<byte[]> sound = pieces.find(number, place);
+        if (sound.isEmpty()) {
+            incomplete.add(place.job());
         }
-        return new byte[0];
+        return sound.orElse(new byte[0]);
     }
 
     private void forEachSoundRow(String table, Use use) throws IOException {

@@ -55,6 +55,11 @@ final class Shares {
         return hashed.hash - hashBefore;
     }
 
+    long jobsOf(AnalystId analyst) {
+        Share share = shares.get(analyst);
+        return share == null ? 0 : share.jobs();
+    }
+
     /** Whether the analyst's results overfill their share, or so many more jobs would. */
     boolean isFull(AnalystId analyst, int more, Retention retention) {
         Share share = shares.get(analyst);

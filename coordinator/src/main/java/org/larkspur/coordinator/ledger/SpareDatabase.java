@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -54,13 +55,32 @@ final class SpareDatabase implements Closeable {
         }
     }
 
+    boolean hasReached(long index) {
+        JobTable current = table;
+        return current != null && current.lastEntry().getIndex() >= index;
+    }
+
+    /** @throws IOException unless the spare has reached that entry, and so can tell */
+    boolean namesFile(String name, long index) throws IOException {
+        JobTable current = table;
+        if (current == null || current.lastEntry().getIndex() < index) {
+            throw new IOException("the spare database is not up to date");
+        }
+        try {
+            return current.namesFile(name);
+        } catch (IOException e) {
+            note(e);
+            throw e;
+        }
+    }
+
     /** Reads all of it, and says whether it could take the first database's place. */
     boolean isSound() {
         if (table == null || mustBeCopied) {
             return false;
         }
         try {
-            LedgerDatabase.check(file, SpareDatabase::isStillWanted);
+            DatabaseCheck.whole(file, SpareDatabase::isStillWanted);
             return true;
         } catch (IOException e) {
             note(e);
@@ -100,6 +120,7 @@ final class SpareDatabase implements Closeable {
     private boolean catchUp(RaftLog log, long index) throws IOException {
         try {
             if (table == null) {
+                DatabaseCheck.requireLayout(file);
                 table = new JobTable(file);
             }
             long reached = table.lastEntry().getIndex();
@@ -146,15 +167,20 @@ final class SpareDatabase implements Closeable {
         }
         Path draft = Durable.createFolder(file.getParent()).resolve("draft");
         Files.deleteIfExists(draft);
+        LedgerDatabase.deleteSideFiles(draft);
         machine.folder().requireRoomForACopy(0);
         try {
             LedgerDatabase.copy(machine.folder().database(), draft, SpareDatabase::isStillWanted);
+            PieceSources.mendFromSpare(draft, file);
             LedgerDatabase.deleteSideFiles(file);
             Durable.move(draft, file);
             mustBeCopied = false;
             table = new JobTable(file);
         } catch (DamagedLedger damage) {
             machine.noteDamage(damage);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the copy of the database was abandoned");
         } finally {
             Files.deleteIfExists(draft);
         }

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -26,9 +27,6 @@ final class StartupCheck {
     private static final String ASIDE = "damaged-";
     private static final String SALVAGED = "salvaged";
     private static final long LEAST_ROOM_BYTES = 64 << 20;
-
-    /** A larger database is checked by the {@link Scrubber}, while it serves. */
-    private static final long MOST_BYTES_CHECKED_AT_ONCE = 64 << 20;
 
     /** Far more than a lost ledger can be ahead of its mark, which is one term for each start that crashed at once. */
     static final long TERMS_SKIPPED_AFTER_A_LOSS = 1_000_000;
@@ -55,10 +53,18 @@ final class StartupCheck {
 
     void run() throws IOException {
         try (Closeable _ = folder.lock()) {
+            StoredMembers members = new StoredMembers(config, folder);
+            // A list may be corrected until the first entry has been stored under it.
+            boolean hasBegun =
+                    promised.filter(mark -> mark.lastEntry().getIndex() >= 0).isPresent()
+                            || !LedgerFolder.list(folder.log(), "log_").isEmpty();
+            boolean recorded = hasBegun && members.requireAsRecorded();
             undoHalfAnInstallation();
             StoredLedger stored = config.isAlone() ? readAlone() : readAmongPeers();
-            new StoredMembers(config, folder).requireSame(stored.continuing());
+            members.requireSame(stored.continuing(), recorded);
+            members.record();
             trim(stored);
+            new ResultFiles(folder.root()).completeBothCopies();
             restoreTerm(stored);
         }
     }
@@ -71,12 +77,12 @@ final class StartupCheck {
         }
     }
 
-    private StoredLedger read(boolean thoroughly) throws IOException {
+    private StoredLedger read(boolean despiteDamagedJobs) throws IOException {
         if (Files.exists(folder.verdict())) {
-            throw new DamagedLedger(Files.readString(folder.verdict()));
+            throw new DamagedLedger(new String(BadSectors.readAround(folder.verdict()), StandardCharsets.UTF_8));
         }
-        if (thoroughly && Files.exists(folder.database())) {
-            LedgerDatabase.check(folder.database(), () -> true);
+        if (Files.exists(folder.database()) && !DatabaseCheck.beforeServing(folder.database()) && !despiteDamagedJobs) {
+            throw DatabaseCheck.damagedJob(folder.database());
         }
         return StoredLedger.read(folder);
     }
@@ -84,7 +90,7 @@ final class StartupCheck {
     private StoredLedger readAmongPeers() throws IOException {
         StoredLedger stored;
         try {
-            stored = read(folder.database().toFile().length() <= MOST_BYTES_CHECKED_AT_ONCE);
+            stored = read(false);
         } catch (DamagedLedger damage) {
             LOG.error(
                     "the ledger is damaged: {}. It is now in {}, and this coordinator will catch up from the others",
@@ -96,7 +102,7 @@ final class StartupCheck {
             Path aside = Durable.createFolder(folder.freeSibling(ASIDE));
             LOG.error("the end of the log cannot be read; a copy is kept in {}", aside);
             for (LogSegment segment : stored.broken()) {
-                Durable.copy(segment.file(), aside.resolve(segment.file().getFileName()));
+                Durable.write(aside.resolve(segment.file().getFileName()), BadSectors.readAround(segment.file()));
             }
         }
         return stored;
@@ -107,35 +113,17 @@ final class StartupCheck {
         finishSalvage();
         Path consent = config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS);
         try {
-            StoredLedger stored = read(Files.exists(consent));
-            if (stored.isEmpty()
-                    && (Files.exists(folder.spareDatabase())
-                            || !LedgerFolder.list(folder.files(), "").isEmpty())) {
-                throw new DamagedLedger("there are results, but neither a database nor a log that names them");
-            }
-            if (stored.isEmpty() && stored.segments().isEmpty()) {
-                if (isBehind(stored)) {
-                    if (!Files.exists(consent)) {
-                        throw new IOException(("%s holds no ledger, though this coordinator has had one. Mount its disk"
-                                        + " or put back a sound copy, or create the file %s to go on without its jobs")
-                                .formatted(config.stateDir(), consent));
-                    }
-                    LOG.error("{} is empty. The jobs that it held are lost", config.stateDir());
-                    HistoryLoss.record(
-                            Files.exists(folder.database())
-                                    ? folder.database()
-                                    : LedgerDatabase.create(folder.database()));
-                }
-            } else if (mayHaveLostEntries(stored)) {
-                throw new DamagedLedger("its log cannot be read beyond entry %d, though more was written"
-                        .formatted(stored.lastEntry().getIndex()));
-            }
-            return stored;
+            return readAlone(consent, false);
         } catch (DamagedLedger damage) {
             Path draft = config.stateDir().resolve(SALVAGED + ".draft");
             boolean isAll = salvageInto(draft);
             if (!isAll && !Files.exists(consent)) {
                 FileUtils.deleteFully(draft);
+                Optional<StoredLedger> usable = readDespiteDamagedJobs(consent);
+                if (usable.isPresent()) {
+                    LOG.error("{}, and no sound copy of it is left", damage.getMessage());
+                    return usable.get();
+                }
                 throw new IOException(("the ledger in %s is damaged or out of date: %s. Nothing has been changed. Put"
                                 + " back a sound copy, or create the file %s to go on with the jobs that are whole")
                         .formatted(folder.root(), damage.getMessage(), consent));
@@ -147,6 +135,55 @@ final class StartupCheck {
             Durable.move(draft, config.stateDir().resolve(SALVAGED));
             finishSalvage();
             return StoredLedger.read(folder);
+        }
+    }
+
+    private StoredLedger readAlone(Path consent, boolean despiteDamagedJobs) throws IOException {
+        StoredLedger stored = read(despiteDamagedJobs);
+        if (stored.isEmpty()
+                && (Files.exists(folder.spareDatabase())
+                        || !LedgerFolder.list(folder.files(), "").isEmpty())) {
+            throw new DamagedLedger("there are results, but neither a database nor a log that names them");
+        }
+        if (stored.isEmpty() && stored.segments().isEmpty()) {
+            if (isBehind(stored)) {
+                if (!Files.exists(consent)) {
+                    throw new IOException(("%s holds no ledger, though this coordinator has had one. Mount its disk"
+                                    + " or put back a sound copy, or create the file %s to go on without its jobs")
+                            .formatted(config.stateDir(), consent));
+                }
+                LOG.error("{} is empty. The jobs that it held are lost", config.stateDir());
+                HistoryLoss.record(
+                        Files.exists(folder.database()) ? folder.database() : LedgerDatabase.create(folder.database()));
+            }
+        } else if (mayHaveLostEntries(stored)) {
+            throw new DamagedLedger("its log cannot be read beyond entry %d, though more was written"
+                    .formatted(stored.lastEntry().getIndex()));
+        } else if (spareHoldsMoreThan(stored)) {
+            throw new DamagedLedger("its spare database holds what the first has lost");
+        }
+        return stored;
+    }
+
+    /** A job whose row is damaged in both databases is refused when it is asked for, so all the others can be served. */
+    private Optional<StoredLedger> readDespiteDamagedJobs(Path consent) throws IOException {
+        try {
+            return Optional.of(readAlone(consent, true));
+        } catch (DamagedLedger _) {
+            return Optional.empty();
+        }
+    }
+
+    /** The spare is a witness even where the mark is lost or old, and would otherwise be overwritten. */
+    private boolean spareHoldsMoreThan(StoredLedger stored) throws IOException {
+        try {
+            return Files.exists(folder.spareDatabase())
+                    && (Files.notExists(folder.database())
+                            || LedgerDatabase.lastEntryIn(folder.spareDatabase())
+                                            .compareTo(stored.lastEntry())
+                                    > 0);
+        } catch (DamagedLedger _) {
+            return false;
         }
     }
 
@@ -238,7 +275,7 @@ final class StartupCheck {
         long term = leastTerm(stored);
         Properties meta = new Properties();
         try {
-            meta.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+            meta.load(new ByteArrayInputStream(BadSectors.readAround(file)));
             if (meta.containsKey("votedFor") && Long.parseLong(meta.getProperty("term")) >= term) {
                 return;
             }

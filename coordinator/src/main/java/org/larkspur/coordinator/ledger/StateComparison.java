@@ -45,6 +45,7 @@ final class StateComparison {
             return;
         }
         List<StateDigest> others = askPeers();
+        machine.noteSoundPeers(others.size());
         if (machine.isDamaged() && (isMajority(others.size()) || spare.isSound())) {
             machine.giveWay("its database does not hold what was written to it");
         } else if (isMajority(1 + Collections.frequency(others, own))) {

@@ -40,8 +40,9 @@ record SweepLock(Path file) {
         }
     }
 
-    Closeable holdForSweep() throws IOException {
-        return tryHold(false).orElseThrow(() -> new IOException("a backup is being taken"));
+    /** Empty while a backup is being taken. */
+    Optional<Closeable> holdForSweep() throws IOException {
+        return tryHold(false);
     }
 
     private Optional<Closeable> tryHold(boolean shared) throws IOException {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,7 @@ class BackupTest {
                     new FutureTask<>(() -> Backup.take(node.config, folder.resolve("backup"), true));
             Thread.ofPlatform().daemon().start(backup);
             try (OutputStream _ = Files.newOutputStream(pipe)) {
+                Files.delete(pipe);
                 node.ledger
                         .replica()
                         .append(new LedgerEntry(cluster.terms.getLast(), new Command.Age(9, 1, 9), Map.of()))
@@ -171,9 +173,12 @@ class BackupTest {
                 sweepTwice(node);
             }
 
-            assertThat(backup.get().jobs()).isEqualTo(2);
+            assertThat(backup.get(Coordinators.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                            .jobs())
+                    .isEqualTo(2);
             sweepTwice(node);
-            assertThat(LedgerFiles.of(node).results()).isEmpty();
+            assertThat(Folders.named(node.stateDir, pipe.getFileName().toString()))
+                    .isEmpty();
             node.stop();
             assertThat(Backup.restore(node.config, folder.resolve("backup")).damaged())
                     .isEmpty();

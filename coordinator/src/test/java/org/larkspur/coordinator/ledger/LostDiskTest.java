@@ -140,6 +140,23 @@ class LostDiskTest {
     }
 
     @Test
+    void aLeaderThatIsTooDamagedToFillAFollowerLetsTheThirdLead() throws IOException {
+        Retention shortLog = new Retention(Duration.ofDays(1), 1000, Long.MAX_VALUE, 8);
+        try (Coordinators cluster = new Coordinators(folder, 3, JobLimits.STANDARD, shortLog)) {
+            Node leader = cluster.leader();
+            Node emptied = cluster.others(leader).getFirst();
+            String id = leader.ada().complete(1, 10);
+            CatchUpTest.cutTheLog(cluster, leader);
+            emptied.stop();
+            LedgerFiles.of(leader).spoil("UPDATE jobs SET json = replace(json, 'ada', 'bob')");
+
+            suffer(emptied, Loss.EMPTY_DISK);
+
+            awaitServed(emptied, id);
+        }
+    }
+
+    @Test
     void twoLostDisksAreRestoredByCopyingTheThird() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Node survivor = cluster.leader();

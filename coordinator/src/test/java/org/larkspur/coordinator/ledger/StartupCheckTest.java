@@ -214,6 +214,32 @@ class StartupCheckTest {
         assertThat(list).doesNotExist();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aCoordinatorThatIsReplacedOrAddedIsRefusedAfterTheLogWasCut(boolean added, boolean hasRatissList)
+            throws IOException {
+        files.segment(2, 11, 14, false);
+        if (hasRatissList) {
+            Files.write(
+                    folder.log().resolve("raft-meta.conf"),
+                    LedgerFiles.entry(2, 5, true).toByteArray());
+        } else {
+            check(2, 14);
+        }
+        Map<String, InetSocketAddress> first = peers;
+        peers = added
+                ? Map.of("coordinator-2", NOWHERE, "coordinator-3", NOWHERE, "coordinator-4", NOWHERE)
+                : Map.of("coordinator-2", NOWHERE, "coordinator-4", NOWHERE);
+
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> check(2, 14))
+                    .hasMessageContaining("[coordinator-1, coordinator-2, coordinator-3]")
+                    .hasMessageContaining("coordinator-4]");
+        }
+        peers = first;
+        assertThat(check(2, 14)).containsExactly("log_11-14");
+    }
+
     /** Ratis cannot tell a failed read from a bad entry, so a bad entry stands for both. */
     @Test
     void ratisCutsNothingThatItFailsToRead() throws IOException {

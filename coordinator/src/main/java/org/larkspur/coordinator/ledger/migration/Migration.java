@@ -11,6 +11,7 @@ import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.util.FileUtils;
 import org.larkspur.coordinator.ledger.DamagedLedger;
+import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.coordinator.ledger.JobTable;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.LedgerDatabase;
@@ -122,6 +123,9 @@ public final class Migration {
                     ("the ledger in %s is damaged, and cannot be upgraded whole. Nothing has been changed. Put"
                                     + " back a sound copy, or create the file %s to go on with the jobs that are whole")
                             .formatted(ledger.root(), consent));
+        }
+        if (config.isAlone() && !whole) {
+            HistoryLoss.record(everything.database());
         }
         // Whatever is in a lone coordinator's log is committed.
         LedgerFolder result = config.isAlone() ? everything : rewritten;
