@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.protocol.disk.Durable;
@@ -25,15 +26,16 @@ final class HighWaterMark implements Closeable {
     private long ledTerm;
     private long revision;
 
+    /** Null until the mark is known to cover all that was promised. */
+    private MarkReceipt receipt;
+
     HighWaterMark(Path folder) throws IOException {
         Durable.createFolder(folder);
         file = new RandomAccessFile(folder.resolve(FILE).toFile(), "rw");
         Durable.sync(folder);
         if (file.length() == BYTES + Integer.BYTES) {
-            byte[] content = new byte[BYTES];
-            file.readFully(content);
-            if (file.readInt() == Checksum.of(content)) {
-                ByteBuffer in = ByteBuffer.wrap(content);
+            ByteBuffer in = ByteBuffer.wrap(BadSectors.readAround(folder.resolve(FILE)));
+            if (in.getInt(BYTES) == Checksum.of(Arrays.copyOf(in.array(), BYTES))) {
                 position = Position.read(in);
                 ledTerm = in.getLong();
                 revision = in.getLong();
@@ -60,6 +62,12 @@ final class HighWaterMark implements Closeable {
         file.getFD().sync();
         position = null;
         revision = Math.max(revision, latestRevision);
+    }
+
+    /** To be called once the mark is known to cover all that this coordinator has promised. */
+    synchronized void keepCurrent(MarkReceipt kept) throws IOException {
+        receipt = kept;
+        receipt.write(revision);
     }
 
     synchronized void moveTo(Position reached) throws IOException {
@@ -92,5 +100,8 @@ final class HighWaterMark implements Closeable {
         position = reached;
         ledTerm = term;
         revision++;
+        if (receipt != null) {
+            receipt.write(revision);
+        }
     }
 }
