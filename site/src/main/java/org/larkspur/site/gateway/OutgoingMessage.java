@@ -21,6 +21,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Matrices;
 import org.larkspur.protocol.codec.MomentTables;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.OpenedScript;
@@ -43,9 +44,10 @@ final class OutgoingMessage {
         this.releases = releases;
     }
 
-    static OutgoingMessage announcement(String to, CatalogAnnouncement announcement, LogHead head) {
+    static OutgoingMessage announcement(
+            String to, CatalogAnnouncement announcement, PublicationState publication, LogHead head) {
         Wire.FromSite message = Wire.FromSite.newBuilder()
-                .setAnnouncement(announcement.announced(head).encode())
+                .setAnnouncement(announcement.announced(head, publication).encode())
                 .build();
         return control(Release.control(to, "announcement", message.toByteArray()));
     }
@@ -67,8 +69,8 @@ final class OutgoingMessage {
             long nextStep,
             LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
-        unannounced.ifPresent(
-                announcement -> opened.setPinned(announcement.announced(head).encode()));
+        unannounced.ifPresent(announcement -> opened.setPinned(
+                announcement.announced(head, PublicationState.UNSTATED).encode()));
         byte[] reply = bytesOf(
                 stamped(purpose.stamp()).setVersion(purpose.version().name()).setOpened(opened));
         return control(
