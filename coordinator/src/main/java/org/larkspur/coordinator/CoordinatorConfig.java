@@ -105,6 +105,10 @@ public record CoordinatorConfig(
                 Map.of(
                         "sign_in",
                         List.of(),
+                        "sign_in[].names_are_verified",
+                        false,
+                        "sign_in[].subjects",
+                        Map.of(),
                         "operators",
                         List.of(),
                         "wan_mbit",

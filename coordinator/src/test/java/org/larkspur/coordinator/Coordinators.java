@@ -187,7 +187,7 @@ public final class Coordinators implements AutoCloseable {
         public Instant certifiedUntil = Instant.MAX;
 
         private final Credentials credentials;
-        private Jobs jobs;
+        public Jobs jobs;
         private InheritedJobs inherited;
 
         private Node(String name) {

@@ -37,7 +37,7 @@ public final class ApiServer implements AutoCloseable {
         this.ledger = ledger;
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
-        IdTokens idTokens = new IdTokens(config.signIn());
+        IdTokens idTokens = new IdTokens(config.signIn(), new SubjectBindings(ledger, jobs::confirmLead));
         Authenticator authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;

@@ -45,7 +45,9 @@ final class IdTokens {
     private final List<Verifier> verifiers;
 
     IdTokens(List<OpenIdProvider> providers, SubjectBindings subjects) {
-        verifiers = providers.stream().map(provider -> new Verifier(provider, subjects)).toList();
+        verifiers = providers.stream()
+                .map(provider -> new Verifier(provider, subjects))
+                .toList();
     }
 
     /** Tells a client where it can sign in. */
@@ -123,7 +125,8 @@ final class IdTokens {
             String claim = provider.nameClaim();
             String name = claims.getStringClaim(claim);
             if (name == null || !isVerified(claim, claims)) {
-                throw Rejection.forbidden("your ID token has no verified '" + claim + "'. docs/access.md tells the operator what it needs");
+                throw Rejection.forbidden("your ID token has no verified '" + claim
+                        + "'. docs/access.md tells the operator what it needs");
             }
             if (!provider.mayVouchFor(name)) {
                 throw Rejection.forbidden(name + " is signed in, but is not among this consortium's analysts");

@@ -14,7 +14,13 @@ import java.util.Set;
  * @param namesAreVerified the operator's word that users cannot choose their addresses, for a provider whose tokens do not say
  * @param subjects by name, the account that it belongs to, in place of the one that first signed in under it
  */
-public record OpenIdProvider(URI issuer, String clientId, String nameClaim, List<String> analysts, boolean namesAreVerified, Map<String, String> subjects) {
+public record OpenIdProvider(
+        URI issuer,
+        String clientId,
+        String nameClaim,
+        List<String> analysts,
+        boolean namesAreVerified,
+        Map<String, String> subjects) {
     private static final Set<String> THIS_MACHINE = Set.of("localhost", "127.0.0.1", "[::1]");
 
     public OpenIdProvider {

@@ -2,12 +2,12 @@ package org.larkspur.coordinator.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.NotLeading;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -26,14 +26,14 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.larkspur.coordinator.Analyst;
-import org.larkspur.coordinator.Coordinators;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.coordinator.Analyst;
+import org.larkspur.coordinator.Coordinators;
 
 /** Tokens that a real provider would not give out. {@code test_sign_in.py} signs in at one. */
 class TokensTest {
@@ -72,7 +72,13 @@ class TokensTest {
     private void configure(boolean namesAreVerified, Map<String, String> subjects) {
         Coordinators.Node leader = cluster.leader();
         tokens = new IdTokens(
-                List.of(new OpenIdProvider(URI.create(issuer), "larkspur", "email", List.of("*@bank.example"), namesAreVerified, subjects)),
+                List.of(new OpenIdProvider(
+                        URI.create(issuer),
+                        "larkspur",
+                        "email",
+                        List.of("*@bank.example"),
+                        namesAreVerified,
+                        subjects)),
                 new SubjectBindings(leader.ledger, leader.jobs::confirmLead));
     }
 
@@ -85,11 +91,14 @@ class TokensTest {
     @Test
     void anAddressNeedsProofOrTheOperatorsWord() throws JOSEException {
         assertRejected(claims().claim("email_verified", null), 403);
-        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", "true"), key))).contains(ADA);
-        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", null).claim("xms_edov", true), key))).contains(ADA);
+        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", "true"), key)))
+                .contains(ADA);
+        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", null).claim("xms_edov", true), key)))
+                .contains(ADA);
 
         configure(true, Map.of());
-        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", null), key))).contains(ADA);
+        assertThat(tokens.ownerOf(signed(claims().claim("email_verified", null), key)))
+                .contains(ADA);
         for (Object denial : List.of(false, "False", 0, "", List.of())) {
             assertRejected(claims().claim("email_verified", denial), 403);
             assertRejected(claims().claim("xms_edov", denial), 403);
@@ -117,7 +126,8 @@ class TokensTest {
     void aWaitThatOutlastsItsTokenGetsNoAnswer() throws Exception {
         Analyst ada = cluster.leader().ada();
         String job = ada.submit("{'script': 'hold'}");
-        CompletableFuture<Analyst.Reply> waiting = CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=4"));
+        CompletableFuture<Analyst.Reply> waiting =
+                CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=4"));
         Thread.sleep(500);
         cluster.admit("eve");
 
