@@ -69,6 +69,7 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
+        AttemptSeries.beginAfterALoss(ledger, leaderTerm);
         Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, waitReasons, threads);
         try {
             next.enqueue(ledger.unfinished());
@@ -192,8 +193,10 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     /** For anything else that only a leader knows. */
-    public void confirmLead() {
-        leading().leaderTerm().confirm();
+    public LeaderTerm confirmLead() {
+        LeaderTerm term = leading().leaderTerm();
+        term.confirm();
+        return term;
     }
 
     /** To be read only for a job that {@link #status} has shown to be the analyst's. */
