@@ -91,7 +91,9 @@ public final class SiteMain {
             throws IOException, InterruptedException {
         try (SiteNode node = SiteNode.start(config, workers)) {
             http.show(Optional.of(node));
-            LOG.info("{} is ready", config.name());
+            if (node.store().behind().isEmpty()) {
+                LOG.info("{} is ready", config.name());
+            }
             node.keepUntilDamaged();
             LOG.error("The store is damaged. The site will rebuild it before it answers again.");
             http.show(Optional.empty());

@@ -47,9 +47,9 @@ record VersionRecord(
                 || earlier.get((int) back - 1).equals(seen.version().name());
     }
 
-    /** @param served ends with the snapshot's publication, which takes the next number unless it is current already */
+    /** @param served ends with the snapshot's publication, which takes the next number unless it is current already, with the same schemas */
     VersionRecord serving(List<Publication> served, Snapshot current) {
-        boolean same = current.version().equals(latest.version());
+        boolean same = !publications.isEmpty() && publications.getLast().equals(served.getLast());
         List<String> before = same
                 ? earlier
                 : Stream.concat(Stream.of(latest.version().name()), earlier.stream())

@@ -44,6 +44,23 @@ class TableImporterTest {
         }
     }
 
+    @Test
+    void aFormatThatChangedNoRowOutlastsAnOldListOfVersions() throws Exception {
+        Disks disks = new Disks(root);
+        Path first = parts("first", "1;7");
+        Path list = disks.marks().resolve("publications.json");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            byte[] old = Files.readAllBytes(list);
+            Files.writeString(first.resolve("loans.format.json"), "{\"missing\": [\"-999\"]}");
+            store.publish(first);
+            Files.write(list, old);
+        }
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
+            store.publish(parts("next", "-999;7"));
+            assertThat(Disks.firstCell(store.current(), "loans")).isNaN();
+        }
+    }
+
     private Path parts(String version, String row) throws IOException {
         Path folder = Files.createDirectories(root.resolve(version).resolve("loans"));
         for (String part : new String[] {"part-0.csv", "part-1.csv"}) {
