@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -81,6 +82,9 @@ public final class Coordinators implements AutoCloseable {
     public final List<Node> nodes = new ArrayList<>();
     /** Of every leader term, in the order that they began. */
     public final List<Long> terms = new CopyOnWriteArrayList<>();
+
+    /** What the sites say of the leaders that they have followed. */
+    public volatile Map<SiteId, OptionalLong> fences = Map.of();
 
     private final Path folder;
     private final JobLimits limits;
@@ -282,6 +286,11 @@ public final class Coordinators implements AutoCloseable {
             beforeLeading.run();
             terms.add(leaderTerm.term());
             jobs.lead(leaderTerm);
+        }
+
+        @Override
+        public Map<SiteId, OptionalLong> fences() {
+            return fences;
         }
 
         @Override

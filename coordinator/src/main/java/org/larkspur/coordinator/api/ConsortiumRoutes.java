@@ -116,6 +116,7 @@ final class ConsortiumRoutes {
     }
 
     void health(Context http) {
+        boolean awaitsSites = ledger.awaitsSites();
         ReplicaStatus status = ledger.status();
         boolean leads = status.role() == ReplicaStatus.Role.LEADER;
         List<String> missing = describeSites().stream()
@@ -124,7 +125,7 @@ final class ConsortiumRoutes {
                 .toList();
         // Open links outlast the certificate, but nobody can connect anew.
         boolean expired = Instant.now().isAfter(certifiedUntil);
-        boolean ready = leads && missing.isEmpty() && !expired;
+        boolean ready = leads && !awaitsSites && missing.isEmpty() && !expired;
         String role = status.role().name().toLowerCase(Locale.ROOT);
         ApiJson.reply(
                 http.status(ready ? 200 : 503),

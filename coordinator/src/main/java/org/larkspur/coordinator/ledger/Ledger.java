@@ -33,18 +33,20 @@ public final class Ledger implements Closeable {
 
     private final Replica replica;
     private final LedgerConfig config;
+    private final NewLedgerGuard newLedger;
     private Thread watcher;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
 
     public Ledger(LedgerConfig config) throws IOException {
         this.config = config;
+        newLedger = new NewLedgerGuard(config.stateDir());
         replica = new Replica(config);
     }
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
-        replica.expectToServe(() -> leaderTerm != null);
+        replica.expectToServe(() -> leaderTerm != null || awaitsSites());
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
@@ -57,12 +59,19 @@ public final class Ledger implements Closeable {
         if (replica.hasStopped()) {
             return new ReplicaStatus(ReplicaStatus.Role.STOPPED, Optional.empty());
         }
-        if (!replica.hasCaughtUp()) {
+        if (!replica.hasCaughtUp() || newLedger.state() == NewLedgerGuard.State.REFUSED) {
             return new ReplicaStatus(ReplicaStatus.Role.CATCHING_UP, leader);
         }
         return new ReplicaStatus(
-                leaderTerm != null && raft.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER,
+                (awaitsSites() || leaderTerm != null) && raft.isLeader()
+                        ? ReplicaStatus.Role.LEADER
+                        : ReplicaStatus.Role.FOLLOWER,
                 leader);
+    }
+
+    /** Whether this coordinator was elected on a new ledger, which the sites have yet to let it begin. */
+    public boolean awaitsSites() {
+        return newLedger.state() != NewLedgerGuard.State.OPEN;
     }
 
     /** Knows which nodes were turned away for their version. The sites' port shares it. */
@@ -226,6 +235,8 @@ public final class Ledger implements Closeable {
                 replica.checkRecoveryGuard();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
+                } else if (awaitsSites() && !isNew()) {
+                    newLedger.open();
                 }
             } catch (InterruptedException _) {
                 return;
@@ -238,7 +249,14 @@ public final class Ledger implements Closeable {
         }
     }
 
+    private boolean isNew() {
+        return table().term() == 0 && valuesWithPrefix(HistoryLoss.KEY).isEmpty();
+    }
+
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
+        if (isNew()) {
+            newLedger.require(leadership.fences(), System.nanoTime());
+        }
         long raftTerm = replica.info().getCurrentTerm();
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
         // too.
@@ -252,6 +270,7 @@ public final class Ledger implements Closeable {
             held.startComparison();
             leadership.lead(held);
             leaderTerm = held;
+            newLedger.open();
             // Ending the term stops the writes, and Ratis then steps down if it has no majority.
             while (!held.isOver()
                     && replica.info().isLeader()
