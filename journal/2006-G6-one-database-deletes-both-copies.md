@@ -11,7 +11,10 @@ A lone coordinator checked nothing at its start, and one of three nothing above 
 
 The first version refused to start when one row was damaged in both databases. An existing test caught that: such a row gives 503, never 404, so the other jobs are still served.
 
-Cost: each start reads every job's row.
+Cost: each start reads every job's row. That took 3.1 s for 200,000 jobs in the page cache, on four shared cores.
+
+As a check, 5,749 single bits of a small database were flipped in turn: every bit of the file's and the pages' headers, and one of each other byte that is not zero.
+The start caught 5,068. After the other 681 every job was found, listed and added as before. `EveryFileTest` harms each file and folder of a coordinator in five ways.
 
 Not covered: a lost write that touches only the values kept for the sites, since the head counts those but does not hash them.
 

@@ -12,7 +12,7 @@ from .task import ROOT, Needs, Task, folder_of
 TEST_METHOD = re.compile(r"@(Test|\w+Test|TestFactory|TestTemplate)\b")
 
 # Classes that get a task of their own.
-APART = {"RandomFaultsTest", "LongChainTest", "LostDiskTest", "LuckyAgreementTest"}
+APART = {"EveryFileTest", "RandomFaultsTest", "LongChainTest", "LostDiskTest", "LuckyAgreementTest"}
 
 # The tasks that hold elections, or wait for real sockets, threads and processes, by how their names start.
 PINNED_CORES = {

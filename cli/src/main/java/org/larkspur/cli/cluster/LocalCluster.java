@@ -205,7 +205,7 @@ public final class LocalCluster {
         RunFolder.Node node = folder.node(name);
         PrivateFolder.forOwner(folder.nodes());
         Files.createDirectories(node.state());
-        if (layout.coordinators().equals(List.of(name))) {
+        if (layout.coordinators().contains(name)) {
             acceptLossIfEmptied(node.state());
         }
         return new Daemon(node).start(commandOf(name));

@@ -196,7 +196,7 @@ public final class Ledger implements Closeable {
 
     private <T> T ask(LedgerMachine.Question<T> question) {
         try {
-            return replica.machine().ask(question);
+            return replica.machine().askForClient(question);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -20,7 +20,8 @@ public record LedgerConfig(
         Retention retention) {
 
     /**
-     * The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost. It gains a
+     * The file in {@code state_dir} by which an operator lets a lone coordinator go on without what it has lost, or
+     * lets a new ledger replace one that the sites have served. It gains a
      * start, for which there is no figure. It is absent by default because the lost jobs then stay lost, though their disk
      * may only be unmounted. Create it once no sound copy can be had. See journal/1307.
      */

@@ -34,7 +34,7 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private final LedgerFolder folder;
-    private final RecoveryGuard recoveryGuard;
+    private final MarkTiming marking;
     private final ResultFiles files;
 
     /** Held while the database is flushed, replaced or closed, and taken before this object's own lock. */
@@ -52,9 +52,9 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile boolean snapshotIsWanted;
     private volatile boolean hasSoundPeer;
 
-    LedgerMachine(LedgerFolder folder, RecoveryGuard recoveryGuard) {
+    LedgerMachine(LedgerFolder folder, MarkTiming marking) {
         this.folder = folder;
-        this.recoveryGuard = recoveryGuard;
+        this.marking = marking;
         files = new ResultFiles(folder.root());
     }
 
@@ -70,6 +70,13 @@ final class LedgerMachine extends BaseStateMachine {
             noteDamage(damage);
             throw damage;
         }
+    }
+
+    /** As {@link #ask}, for an answer that may reach a client. */
+    <T> T askForClient(Question<T> question) throws IOException {
+        T answer = ask(question);
+        marking.beforeTelling(table);
+        return answer;
     }
 
     void noteDamage(DamagedLedger damage) {
@@ -181,7 +188,7 @@ final class LedgerMachine extends BaseStateMachine {
         receivingSnapshot = false;
         LogEntryProto logged = transaction.getLogEntry();
         try {
-            recoveryGuard.advanceMark();
+            marking.beforeApplying();
             LedgerEntry entry =
                     LedgerEntry.decode(logged.getStateMachineLogEntry().getLogData());
             boolean valid = apply(entry, TermIndex.valueOf(logged));
@@ -192,7 +199,8 @@ final class LedgerMachine extends BaseStateMachine {
                 digest = null;
             }
             updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
-            return CompletableFuture.completedFuture(valid ? Message.valueOf(Long.toString(table.term())) : VOID);
+            Message reply = valid ? Message.valueOf(Long.toString(table.term())) : VOID;
+            return marking.reply(reply, TermIndex.valueOf(logged), table, () -> diskFailed = true);
         } catch (IOException e) {
             diskFailed = true;
             if (e instanceof DamagedLedger) {

@@ -33,7 +33,8 @@ final class RecoveryGuard {
 
     private final HighWaterMark mark;
     private final MarkReceipt receipt;
-    private Disk disk;
+    private volatile Disk disk;
+    private volatile TermIndex marked = TermIndex.INITIAL_VALUE;
     private volatile Position floor;
 
     /** Beyond the floor, what this node may have acknowledged under a later mark than the one that it found. */
@@ -131,7 +132,29 @@ final class RecoveryGuard {
         return mark.position().filter(_ -> hasFloor()).map(possiblyPromised::orLater);
     }
 
-    /** To be called before a message is sent, and before an entry takes effect. */
+    /** Makes what the log has flushed outlast a loss of power, and leaves the mark where it is. */
+    void secureLog() throws IOException {
+        disk.get();
+    }
+
+    boolean hasMarked(TermIndex applied) {
+        return marked.compareTo(applied) >= 0;
+    }
+
+    /** For a lone coordinator, whose log is never cut back. */
+    void advanceMarkTo(TermIndex applied) throws IOException {
+        if (hasMarked(applied)) {
+            return;
+        }
+        synchronized (this) {
+            if (floor != null && !hasMarked(applied)) {
+                mark.moveTo(mark.position().orElseThrow().orLater(new Position(applied.getTerm(), applied)));
+                marked = applied;
+            }
+        }
+    }
+
+    /** To be called before a message is sent, and as {@link MarkTiming} says. */
     synchronized void advanceMark() throws IOException {
         if (floor == null) {
             return;

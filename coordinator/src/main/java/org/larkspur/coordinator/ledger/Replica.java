@@ -303,7 +303,7 @@ final class Replica implements Closeable {
         List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
-        machine = own(new LedgerMachine(folder, recoveryGuard));
+        machine = own(new LedgerMachine(folder, own(new MarkTiming(recoveryGuard, config.isAlone()))));
         spare = own(new SpareDatabase(machine));
         scrubber = new Scrubber(machine, clients.values(), spare);
         server = RaftServer.newBuilder()

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -29,6 +30,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
+import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
 class LoneCoordinatorTest {
@@ -314,6 +316,51 @@ class LoneCoordinatorTest {
                         (job, before) -> assertThat(node.ada().job(job)).as(hit).isEqualTo(before));
             }
             acknowledged.keySet().forEach(job -> node.ada().assertDrawn(job, 1, 2000));
+        }
+    }
+
+    @Test
+    void anEntryThatNobodyWasToldOfIsNotMissedWithTheLog() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 10);
+            Replica replica = node.ledger.replica();
+            synchronized (replica.cutter()) {
+                synchronized (replica.machine().table()) {
+                    var _ = replica.append(new LedgerEntry(cluster.terms.getLast(), new Command.Confirm(), Map.of()));
+                    long holder = Thread.currentThread().threadId();
+                    await().until(() -> isKeepingAnEntryFromBeingApplied(holder));
+                    Folders.copy(node.stateDir.getParent(), folder.resolve("killed"));
+                }
+            }
+            node.stop();
+            Folders.copy(folder.resolve("killed"), node.stateDir.getParent());
+            Folders.empty(LedgerFolder.in(node.stateDir).log());
+
+            restart(cluster);
+            node.ada().assertDrawn(id, 1, 10);
+        }
+    }
+
+    private static boolean isKeepingAnEntryFromBeingApplied(long thread) {
+        return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                .anyMatch(other -> other.getLockOwnerId() == thread
+                        && other.getStackTrace()[0].getMethodName().equals("apply"));
+    }
+
+    @Test
+    @KnownIssue("G4: a lone coordinator whose whole machine is put back denies the later jobs")
+    void aMachineThatWasPutBackWholeDeniesNoJob() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            node.stop();
+            Folders.copy(node.stateDir.getParent(), folder.resolve("snapshot"));
+            restart(cluster);
+            node.ada().complete(1, 1);
+            node.stop();
+            Folders.copy(folder.resolve("snapshot"), node.stateDir.getParent());
+
+            assertThatThrownBy(node::start).hasMessageContaining("out of date");
         }
     }
 

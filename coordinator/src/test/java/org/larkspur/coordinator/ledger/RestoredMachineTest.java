@@ -43,6 +43,8 @@ class RestoredMachineTest {
         sound = cluster.leader();
         restored = cluster.others(sound).getFirst();
         laggard = cluster.others(sound).getLast();
+        // Ratis counts no vote of a coordinator whose log is still empty.
+        LostDiskTest.awaitServed(laggard, sound.ada().complete(0, 1));
         laggard.stop();
         restored.stop();
         Folders.copy(restored.stateDir.getParent(), folder.resolve("snapshot"));
