@@ -20,10 +20,11 @@ final class VersionRecorder {
     private final VersionArchive archive;
     private final TableRestorer restorer;
     private final Versions versions;
+    private final VersionFiles files;
+    private final MissedPublication missed;
     private final Snapshots snapshots;
 
     private List<SegmentList> unlisted = List.of();
-    private boolean historyLags;
     private boolean untidy;
 
     VersionRecorder(
@@ -31,24 +32,22 @@ final class VersionRecorder {
             TableDirectory directory,
             VersionArchive archive,
             TableRestorer restorer,
-            Versions versions) {
+            Versions versions,
+            VersionFiles files,
+            MissedPublication missed) {
         this.settings = settings;
         this.directory = directory;
         this.archive = archive;
         this.restorer = restorer;
         this.versions = versions;
+        this.files = files;
+        this.missed = missed;
         this.snapshots = new Snapshots(settings, directory, restorer);
     }
 
     /** These tables stay until a first version is served, so that a start that is refused is refused again. */
     void spareUntilServing(List<SegmentList> tables) {
         unlisted = tables;
-    }
-
-    void completeHistory() throws IOException {
-        if (historyLags) {
-            archive.remember(versions.publications().getLast());
-        }
     }
 
     /** Serves the recorded versions again. Only the last must come back. */
@@ -65,8 +64,7 @@ final class VersionRecorder {
             throw archive.cannotRebuild(last.version(), e);
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
-        commit(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), false);
-        tidy(true);
+        serve(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), files::update);
     }
 
     private void recoverOld(Publication old) {
@@ -82,39 +80,38 @@ final class VersionRecorder {
         }
     }
 
-    /**
-     * The history follows the list, so that it never names what was not published. The next start or publication completes it.
-     *
-     * @param serving whether another version is current. A start would serve this one, so it then stands unless it is off the list again
-     */
-    void commit(Publication next, Duration grace, boolean serving) throws IOException {
+    /** Serves a new publication, once it is on the disks. */
+    void commit(Publication next, AppendedFiles appended) throws IOException {
+        serve(next, Duration.ZERO, record -> files.publish(record.withAppended(appended.hashes())));
+    }
+
+    private interface Write {
+        void of(VersionRecord record) throws IOException;
+    }
+
+    private void serve(Publication next, Duration grace, Write write) throws IOException {
         Snapshot snapshot = snapshots.of(next, versions);
         List<Publication> all = new ArrayList<>(versions.publications());
         all.removeIf(known -> known.version().equals(next.version()));
         all.add(next);
-        archive.record(all);
-        try {
-            archive.remember(next);
-            historyLags = false;
-        } catch (IOException e) {
-            if (!serving || takesBackTheList()) {
-                throw e;
-            }
-            LOG.warn("Version {} stands, though the history lacks it for now: {}", next.version(), e.toString());
-            historyLags = true;
+        write.of(files.record().missing(missed.get()).serving(all, snapshot));
+        versions.makeCurrent(next, snapshot, grace, files.record().latest().number());
+        if (missed.complaint().isEmpty()) {
+            LOG.info("Serving version {}", next.version());
+            snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
         }
-        versions.makeCurrent(next, snapshot, grace);
-        LOG.info("Serving version {}", next.version());
-        snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
     }
 
-    private boolean takesBackTheList() throws IOException {
+    /** @return whether the site has caught up with a publication that it had missed, and so has a new number to announce */
+    boolean catchUp() {
         try {
-            archive.record(versions.publications());
-            return true;
-        } catch (IOException _) {
-            return archive.publications().equals(versions.publications());
+            missed.settle();
+        } catch (IOException e) {
+            LOG.warn("Could not yet write down which publication the site lacks: {}", e.toString());
         }
+        long before = versions.numbered().number();
+        versions.renumber(files.record().latest().number());
+        return versions.numbered().number() != before;
     }
 
     /**
@@ -127,15 +124,19 @@ final class VersionRecorder {
             return;
         }
         try {
+            if (missed.get().isPresent()) {
+                TableDirectory.deleteDrafts(settings.folder());
+                return;
+            }
             List<Publication> served = versions.publications();
             List<Part> parts = versions.parts();
             List<SegmentList> lists = parts.stream()
                     .map(part -> directory.listOf(part.table()).orElseThrow())
                     .toList();
             if (!archive.publications().equals(served)) {
-                archive.record(served);
+                files.update(files.record().listing(served));
             }
-            directory.keepOnly(served.isEmpty() ? unlisted : lists);
+            directory.keepOnly(parts, served.isEmpty() ? unlisted : lists);
             archive.keepOnly(parts, lists);
             untidy = false;
         } catch (IOException e) {

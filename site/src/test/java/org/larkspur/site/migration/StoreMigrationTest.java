@@ -9,7 +9,9 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -20,8 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -35,7 +39,7 @@ class StoreMigrationTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void aSoundStoreNeedsNoSourceFileAndThenOutlastsItsStateDisk(int format) throws IOException {
         unpack(format);
         delete("source/.*|marks/.*\\.(csv|parquet)");
@@ -157,7 +161,7 @@ class StoreMigrationTest {
         stopAt(draft);
 
         assertServesBothVersions();
-        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(5);
+        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(6);
     }
 
     /** The store that this leaves has some tables of each format, as a kill between two of them would. */
@@ -205,7 +209,7 @@ class StoreMigrationTest {
         Files.write(more.resolve("homes.csv"), homes.subList(0, 61));
         try (SiteStore store = open()) {
             assertThat(store.publish(same)).isEqualTo(versions().getLast());
-            assertThat(store.append(more).version()).isNotIn(versions());
+            assertThat(store.append(more, RepeatedRows.ALLOW).version()).isNotIn(versions());
             assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version())
                     .isEqualTo(versions().getLast());
         }
@@ -272,6 +276,38 @@ class StoreMigrationTest {
         }
 
         assertServesBothVersions();
+    }
+
+    @Test
+    void aMarkDiskFromBeforeTheUpgradeLosesNothingThatWasPublishedSince() throws IOException {
+        unpack(5);
+        Map<Path, byte[]> old = new HashMap<>();
+        for (Path file : files("marks/.*")) {
+            old.put(file, Files.readAllBytes(file));
+        }
+        Path more = Files.createDirectory(root.resolve("more"));
+        Files.copy(root.resolve("source/homes.csv"), more.resolve("homes.csv"));
+        DataVersion appended;
+        try (SiteStore store = open()) {
+            appended = store.append(more, RepeatedRows.ALLOW).version();
+        }
+        delete("marks/.*");
+        for (Map.Entry<Path, byte[]> file : old.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        try (SiteStore store = open()) {
+            assertThat(store.current().version()).isEqualTo(appended);
+        }
+        assertThat(SiteStore.tablesPublished(root.resolve("marks"))).isEqualTo(6);
+    }
+
+    @Test
+    void aMigratedStoreIsNotBehindALedgerThatHasNoNumbers() throws IOException {
+        unpack(5);
+        try (SiteStore store = open()) {
+            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of()));
+            assertThat(store.behind()).isEmpty();
+        }
     }
 
     @Test
