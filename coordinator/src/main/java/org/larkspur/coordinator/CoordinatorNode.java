@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -257,6 +258,11 @@ public final class CoordinatorNode implements AutoCloseable {
                             .map(job -> new AttemptId(job.id(), job.attempt()))
                             .toList());
             jobs.lead(leaderTerm);
+        }
+
+        @Override
+        public Map<SiteId, OptionalLong> fences() {
+            return hub.fences();
         }
 
         @Override

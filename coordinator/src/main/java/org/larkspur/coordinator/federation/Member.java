@@ -52,6 +52,7 @@ final class Member {
     private volatile long termOffset;
     private long lastTermFollowed;
     private long foreignFence;
+    private OptionalLong fence = OptionalLong.empty();
     private Optional<Announcement> heard = Optional.empty();
 
     /** The newer of what was heard and what is recorded. */
@@ -226,6 +227,7 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
+        fence = OptionalLong.of(heartbeat.getFence());
         if (heartbeat.getFence() == termHere(term)) {
             lastTermFollowed = term;
         }
@@ -244,6 +246,11 @@ final class Member {
     synchronized void offsetTermsBy(long offset) {
         termOffset = offset;
         foreignFence = 0;
+    }
+
+    /** Empty until it has been heard. */
+    synchronized OptionalLong fence() {
+        return fence;
     }
 
     /** Its fence, unless it has followed this leader: one that it raises after that is a successor's. Otherwise 0. */
