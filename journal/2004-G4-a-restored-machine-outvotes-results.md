@@ -15,6 +15,9 @@ And Ratis gives up no entry that it has committed, so the third turned down ever
 A peer's report can now only refute a mark. A coordinator waits for both peers, answers no client until its log is as long as the furthest of theirs, and meanwhile votes only for such a log.
 It must be allowed that vote: after a loss of power all three are in this state, and only one has the longest log.
 
+The first version also counted a peer's mark as a log to wait for. An independent model-run test of the fix showed that a loss of power that also cost the leader its ledger then stopped all three for good:
+its mark named an entry that it had never sent. A report now says what is stored as well, only that is waited for, and the peers are asked again until the wait is over.
+
 Waiting at every start would turn a crashed process into an outage whenever another coordinator is down. So each write of the mark also leaves a receipt in the temporary folder: a hash of the revision,
 the boot id and the first process's start time. Disks that are put back no longer match it, and a machine that is put back has another boot id. With a matching receipt one peer is enough, as before.
 
@@ -37,6 +40,6 @@ A follower whose last applied entry cannot lie in one log with an entry of its l
 | Wait only if the peer that answers is behind the mark | It is not, if the snapshot was taken as that peer went down |
 | The mark file's change time as the receipt | A volume's snapshot brings that back too |
 
-A snapshot of a running machine's memory still cannot be told from a pause. And if one machine is restored while the only other that held a job is emptied, no copy and no trace of that job is left.
+A snapshot of a running machine's memory still cannot be told from a pause. And if one machine is restored while the only other that held a job loses its ledger, no copy of that job is left, and the three go on without it.
 
 Tests: `RestoredMachineTest`, `RecoveryGuardTest`, and `SeededElectionsTest.norWithRebootsAndRestoresThatNoPeerHasSeen`.

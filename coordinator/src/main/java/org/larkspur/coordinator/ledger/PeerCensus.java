@@ -39,7 +39,7 @@ final class PeerCensus {
         try {
             guard.hear(reports, peers.size());
         } catch (IOException tooFew) {
-            if (guard.hasFloor()
+            if (guard.isOver()
                     || silent.isEmpty()
                     || silent.size() > reports.size()
                     || mark.position().isEmpty()) {

@@ -1,24 +1,29 @@
 package org.larkspur.coordinator.ledger;
 
 import java.nio.ByteBuffer;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * What one coordinator tells another about the two of them.
  *
- * @param position its own
+ * @param position its own, or that of its mark if it has lost entries
+ * @param stored the last entry that it has now
  * @param revision of its own mark
  * @param askersRevision the latest revision of the asker's mark that it has heard of
  */
-record PeerReport(Position position, long revision, long askersRevision) {
-    static final int BYTES = Position.BYTES + 2 * Long.BYTES;
+record PeerReport(Position position, TermIndex stored, long revision, long askersRevision) {
+    static final int BYTES = Position.BYTES + 4 * Long.BYTES;
 
     static PeerReport decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new PeerReport(Position.read(in), in.getLong(), in.getLong());
+        return new PeerReport(
+                Position.read(in), TermIndex.valueOf(in.getLong(), in.getLong()), in.getLong(), in.getLong());
     }
 
     byte[] encode() {
         return position.writeTo(ByteBuffer.allocate(BYTES))
+                .putLong(stored.getTerm())
+                .putLong(stored.getIndex())
                 .putLong(revision)
                 .putLong(askersRevision)
                 .array();

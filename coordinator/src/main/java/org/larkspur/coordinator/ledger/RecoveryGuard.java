@@ -57,6 +57,11 @@ final class RecoveryGuard {
         return floor != null;
     }
 
+    /** Whether it waits for entries that only a peer's report has named. That peer may yet lose them, so it must be heard again. */
+    boolean isInDoubt() {
+        return reachedFloor && !over;
+    }
+
     boolean isOver() {
         return over;
     }
@@ -69,8 +74,14 @@ final class RecoveryGuard {
         } else if (reports.size() < peers) {
             throw new IOException("%d of %d peers answer, which is too few to tell whether this disk is old"
                     .formatted(reports.size(), peers));
+        } else if (hasFloor()) {
+            Position stored = furthestStored(reports);
+            if (possiblyPromised.hasLogAsLateAs(stored)) {
+                possiblyPromised = stored;
+            }
+            advanceMark();
         } else if (mark.position().isPresent()) {
-            trustMark(furthestOf(reports));
+            trustMark(furthestStored(reports));
         } else {
             trustPeers(furthestOf(reports));
         }
@@ -82,7 +93,7 @@ final class RecoveryGuard {
      */
     synchronized void hearWithoutTheRest(List<PeerReport> reports) throws IOException {
         discardMarkIfOld(reports);
-        Position furthest = furthestOf(reports)
+        Position furthest = furthestStored(reports)
                 .orLater(mark.position()
                         .orElseThrow(() ->
                                 new IOException("this coordinator's mark is old or lost, so it needs all its peers")));
@@ -102,10 +113,17 @@ final class RecoveryGuard {
         return reports.stream().map(PeerReport::position).reduce(Position.START, Position::orLater);
     }
 
+    /** An entry that is in no log any more cannot be waited for. If a majority had it, two have lost their disks at once. */
+    private static Position furthestStored(List<PeerReport> reports) {
+        return reports.stream()
+                .map(report -> new Position(report.position().raftTerm(), report.stored()))
+                .reduce(Position.START, Position::orLater);
+    }
+
     private void discardMarkIfOld(List<PeerReport> reports) throws IOException {
         long seenByPeers =
                 reports.stream().mapToLong(PeerReport::askersRevision).max().orElse(0);
-        if (seenByPeers > mark.revision()) {
+        if (!hasFloor() && seenByPeers > mark.revision()) {
             if (mark.position().isPresent()) {
                 LOG.error(
                         "the mark is at revision {}, but a peer has seen {}: this machine was restored from a backup",
@@ -123,8 +141,12 @@ final class RecoveryGuard {
     }
 
     synchronized PeerReport report(long askersRevision) throws IOException {
+        Position reached = disk.get();
         return new PeerReport(
-                disk.get().orLater(mark.position().orElse(Position.START)), mark.revision(), askersRevision);
+                reached.orLater(mark.position().orElse(Position.START)),
+                reached.lastEntry(),
+                mark.revision(),
+                askersRevision);
     }
 
     /** No entry that this coordinator has ever acknowledged lies beyond this. Empty while it cannot tell. */

@@ -200,7 +200,8 @@ final class Replica implements Closeable {
     void checkRecoveryGuard() throws IOException {
         if (recoveryGuard.hasFloor()) {
             recoveryGuard.advanceMark();
-        } else {
+        }
+        if (!recoveryGuard.hasFloor() || recoveryGuard.isInDoubt()) {
             census.take();
         }
     }

@@ -279,7 +279,9 @@ class LoneCoordinatorTest {
             Files.createFile(node.stateDir.resolve("accept-loss"));
             restart(cluster);
 
-            assertThat(node.ada().awaitEnd(hit).get("attempt").asInt()).isEqualTo(2);
+            assertThat(node.ada().awaitEnd(hit).get("attempt").asInt())
+                    .isGreaterThan(1)
+                    .matches(attempt -> attempt % 100 == 1, "the first of a new series");
             restart(cluster);
             node.ada().assertDrawn(before, 1, 1);
             node.ada().assertDrawn(hit, 2, 1000);

@@ -88,10 +88,10 @@ class RecoveryGuardTest {
         assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
         assertThat(recoveryGuard.mayVote(vote(9))).isFalse();
         restart();
-        PeerReport unaware = new PeerReport(at(5, 5, 100), 0, 0);
+        PeerReport unaware = report(at(5, 5, 100), 0);
         assertThatThrownBy(() -> recoveryGuard.hear(List.of(unaware), 2)).hasMessageContaining("1 of 2 peers");
 
-        recoveryGuard.hear(List.of(unaware, new PeerReport(at(5, 5, 107), 0, witnessed)), 2);
+        recoveryGuard.hear(List.of(unaware, report(at(5, 5, 107), witnessed)), 2);
         assertThat(recoveryGuard.isOver()).isFalse();
         assertThat(mark.revision()).isGreaterThan(witnessed);
     }
@@ -117,7 +117,7 @@ class RecoveryGuardTest {
         assertThat(recoveryGuard.promised()).isEmpty();
 
         Position furthest = at(5, 5, 107);
-        recoveryGuard.hear(List.of(new PeerReport(disk, 0, 0), new PeerReport(furthest, 0, 0)), 2);
+        recoveryGuard.hear(List.of(report(disk, 0), report(furthest, 0)), 2);
 
         assertThat(recoveryGuard.isOver()).isFalse();
         assertThat(recoveryGuard.promised()).contains(furthest);
@@ -130,6 +130,24 @@ class RecoveryGuardTest {
         assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
     }
 
+    @Test
+    void anEntryThatItsOnlyHolderHasLostIsNotWaitedFor() throws IOException {
+        Position tail = at(5, 5, 101);
+        PeerReport emptied = new PeerReport(tail, TermIndex.INITIAL_VALUE, 0, 0);
+        for (List<PeerReport> inTurn : List.of(List.of(emptied), List.of(report(tail, 0), emptied))) {
+            Files.delete(MarkReceipt.fileFor(folder));
+            assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
+            for (PeerReport ofLeader : inTurn) {
+                recoveryGuard.hear(List.of(report(disk, 0), ofLeader), 2);
+            }
+            assertThat(recoveryGuard.isOver()).isTrue();
+        }
+    }
+
+    private static PeerReport report(Position position, long askersRevision) {
+        return new PeerReport(position, position.lastEntry(), 0, askersRevision);
+    }
+
     private void restart() throws IOException {
         if (mark != null) {
             close();
@@ -139,7 +157,7 @@ class RecoveryGuardTest {
         recoveryGuard = new RecoveryGuard(mark, receipt);
         recoveryGuard.watch(() -> disk);
         if (mark.position().isPresent()) {
-            recoveryGuard.hear(List.of(new PeerReport(Position.START, 0, witnessed)), 2);
+            recoveryGuard.hear(List.of(report(Position.START, witnessed)), 2);
         }
     }
 
