@@ -1,6 +1,8 @@
 package org.larkspur.algebra;
 
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -9,9 +11,11 @@ import java.util.TreeMap;
  *
  * @param job the id of the first run
  * @param versions those that it pinned, by the name of each site
+ * @param datasets those that it read; empty if that was not stored
  */
-public record Repeat(String job, SortedMap<String, String> versions) {
+public record Repeat(String job, SortedMap<String, String> versions, List<String> datasets) {
     public Repeat {
+        datasets = List.copyOf(Objects.requireNonNullElse(datasets, List.of()));
         versions = Collections.unmodifiableSortedMap(new TreeMap<>(versions));
     }
 

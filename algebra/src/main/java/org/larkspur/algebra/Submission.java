@@ -2,11 +2,15 @@ package org.larkspur.algebra;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
 /**
@@ -43,5 +47,12 @@ public record Submission(
     public static LarkspurException noSuchSite(String site, List<?> known) {
         return new LarkspurException(
                 ErrorCode.SCRIPT_ERROR, "there is no site named '" + site + "'", "The sites are " + known + ".");
+    }
+
+    /** What the first run of a repeat read. Today's catalog may give its names another meaning. */
+    public Optional<Set<DatasetName>> repeatedDatasets() {
+        return Optional.ofNullable(repeats)
+                .filter(first -> !first.datasets().isEmpty())
+                .map(first -> first.datasets().stream().map(DatasetName::new).collect(Collectors.toSet()));
     }
 }

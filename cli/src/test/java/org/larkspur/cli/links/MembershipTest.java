@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -33,6 +34,7 @@ import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.site.policy.SitePolicy;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)
@@ -191,6 +193,19 @@ class MembershipTest {
         world.restart(site);
         world.advance(5);
         assertThat(world.finish(job).versions()).containsOnlyKeys(world.lender1.id, site.id);
+    }
+
+    @Test
+    void theNextLeaderKnowsOfAPolicyThatChangedWithoutAPublication() throws Exception {
+        TestSite site = world.partner;
+        new SitePolicy(50, Set.of("*"), Set.of("other"), Set.of("*"), Set.of()).write(site.policyFile());
+        world.started().advance(3);
+        SitePolicy.OPEN.write(site.policyFile());
+        world.advance(5);
+        world.kill(site);
+        leadAnew(2);
+        world.advance(10);
+        assertThat(world.hub().catalog().map(BUREAU)).isNotNull();
     }
 
     @Test

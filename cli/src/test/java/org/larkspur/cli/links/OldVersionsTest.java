@@ -1,6 +1,7 @@
 package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.SUBMISSION;
@@ -15,15 +16,26 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
+import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.coordinator.recovery.RecoveryLog;
+import org.larkspur.language.machine.Script;
+import org.larkspur.planner.approval.Approver;
+import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 import org.larkspur.testing.Syncs;
 
 /** A site does not take the coordinator's word that a job is a repeat. */
@@ -40,7 +52,7 @@ class OldVersionsTest {
                 site.publish(LOANS, 1);
                 site.store.upkeep(0);
             }
-            Repeat first = new Repeat("first", versions);
+            Repeat first = new Repeat("first", versions, List.of());
             AnalystId analyst = SUBMISSION.analyst();
             String script = SUBMISSION.script();
             SortedMap<String, Object> args = SUBMISSION.args();
@@ -49,8 +61,12 @@ class OldVersionsTest {
                     claim(new AnalystId("another"), script, args, first),
                     claim(analyst, script + " ", args, first),
                     claim(analyst, script, new TreeMap<>(Map.of("further", 1L)), first),
-                    claim(analyst, script, args, new Repeat("never-run", versions)),
-                    claim(analyst, script, args, new Repeat("first", versions.headMap(versions.lastKey()))))) {
+                    claim(analyst, script, args, new Repeat("never-run", versions, List.of())),
+                    claim(
+                            analyst,
+                            script,
+                            args,
+                            new Repeat("first", versions.headMap(versions.lastKey()), List.of())))) {
                 assertThatThrownBy(() -> open(world, "forged", forged)).isInstanceOf(PinnedVersionLost.class);
             }
             assertThat(world.ask(open(world, "again", claim(analyst, script, args, first)), firstColumnOf(LOANS)))
@@ -69,6 +85,102 @@ class OldVersionsTest {
                         .isSubsetOf(synced);
             }
         }
+    }
+
+    @Test
+    void noRepeatBeginsOnAVersionThatHasOnceBeenBeyondThoseKept(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            TestSite site = world.lender1;
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            site.publish(LOANS, 1);
+            Federation running = open(world, "running", repeat);
+            site.store.upkeep(0);
+            for (int start = 0; start < 2; start++) {
+                site.store.keepOldVersions(2);
+                assertThatThrownBy(() -> open(world, "late", repeat)).isInstanceOf(PinnedVersionLost.class);
+                world.restart(site);
+                world.advance(3);
+            }
+            world.hub().lead(2);
+            Resumption from = new Resumption(1, Set.of(LOANS), running.versions(), running.traffic());
+            Federation resumed =
+                    world.finish(world.begin(() -> world.hub().resume(Questions.attempt("running"), repeat, from)));
+            assertThat(world.ask(resumed, firstColumnOf(LOANS))).containsOnly(scalar(TestSite.sum(0, 0)));
+        }
+    }
+
+    @Test
+    void aJobThatFoundAnotherHolderAsItPinnedCanBeRepeated(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            Future<Federation> opening = world.opening(Simulation.FIRST, "first", LOANS);
+            world.partner.publish(LOANS, 0);
+            Submission repeat = repeatOf("first", world.finish(opening));
+            world.lender1.publish(LOANS, 1);
+            assertThat(open(world, "again", repeat).versions()).hasSize(3);
+        }
+    }
+
+    @Test
+    void aRepeatReadsTheDatasetsOfItsFirstRunWhateverItsNamesMeanToday(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started();
+                RecoveryLog log = new RecoveryLog()) {
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            world.finish(world.begin(
+                    () -> log.open(world.hub(), Questions.attempt("again"), repeat, () -> Set.of(Questions.BUREAU))));
+            assertThat(log.datasets()).containsExactly(LOANS.name());
+        }
+    }
+
+    /** Such a release left only the line in the boundary log. */
+    @Test
+    @KnownIssue("M8: a job from before sites noted their jobs cannot be repeated after a publication")
+    void aJobOfAReleaseThatKeptNoNotesCanBeRepeated(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            FolderImage.delete(world.lender1.root.resolve("marks/served-jobs"));
+            world.lender1.publish(LOANS, 1);
+            assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aLenderThatPublishesTheDatasetLaterWasNotLeftOutOfAJob(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            String script = "write(sum(read('bureau')), 'total')";
+            TestSite site = world.partner;
+            JsonFile.write(
+                    site.root.resolve("approval.json"),
+                    Approver.draft(
+                                    Subject.of(script, Map.of()),
+                                    Script.compile(script),
+                                    Map.of(),
+                                    world.hub().catalog())
+                            .approval());
+            new SitePolicy(50, Set.of("*"), Set.of("*"), Set.of("approval.json"), Set.of()).write(site.policyFile());
+            Submission job = new Submission(SUBMISSION.analyst(), script, new TreeMap<>());
+            AttemptId attempt = Questions.attempt("job");
+            Set<DatasetName> read = Set.of(Questions.BUREAU);
+            Federation running = world.finish(world.begin(() -> world.hub().open(attempt, job, read)));
+            world.lender1.publish(Questions.BUREAU, 0);
+            world.advance(3);
+
+            world.hub().lead(2);
+            Resumption from = new Resumption(1, read, running.versions(), running.traffic());
+            assertThat(world.finish(world.begin(() -> world.hub().resume(attempt, job, from)))
+                            .versions())
+                    .containsOnlyKeys(site.id);
+        }
+    }
+
+    private static Submission repeatOf(String name, Federation job) {
+        SortedMap<String, String> versions = new TreeMap<>();
+        job.versions().forEach((site, version) -> versions.put(site.name(), version.name()));
+        job.close();
+        return claim(
+                SUBMISSION.analyst(),
+                SUBMISSION.script(),
+                SUBMISSION.args(),
+                new Repeat(name, versions, List.of(LOANS.name())));
     }
 
     private static Submission claim(AnalystId analyst, String script, SortedMap<String, Object> args, Repeat repeats) {

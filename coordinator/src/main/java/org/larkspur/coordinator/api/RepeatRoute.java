@@ -27,7 +27,8 @@ record RepeatRoute(Jobs jobs) {
             if (first.report().versions().isEmpty() && first.report().error() != null) {
                 throw Repeat.impossible("it failed before it had pinned any data");
             }
-            Repeat repeat = new Repeat(id.name(), first.report().versions());
+            Repeat repeat = new Repeat(
+                    id.name(), first.report().versions(), first.report().datasets());
             asked = new Submission(analyst, asked.script(), asked.args(), asked.sites(), repeat);
         }
         JobRoutes.accepted(http, jobs.submit(new JobRequest(asked, request.options()), requestId));

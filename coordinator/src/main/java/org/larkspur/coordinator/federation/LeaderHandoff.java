@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.ledger.HistoryLoss;
@@ -39,10 +41,20 @@ final class LeaderHandoff {
     private static final String ANNOUNCED_SINCE = PREFIX + "announced-since/";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
 
-    /** All of an announcement whose change is worth an entry. */
-    private record Recorded(DataVersion version, PublicationState publication) {
+    /** An announcement without its place in the log, and without the holdings, which follow from the rest. */
+    private record Recorded(
+            DataVersion version,
+            PublicationState publication,
+            List<Withheld> withheld,
+            Optional<MaskedTerms> masked,
+            boolean needsApprovals) {
         static Recorded of(Announcement announcement) {
-            return new Recorded(announcement.version(), announcement.publication());
+            return new Recorded(
+                    announcement.version(),
+                    announcement.publication(),
+                    announcement.withheld(),
+                    announcement.masked(),
+                    announcement.needsApprovals());
         }
     }
 

@@ -17,6 +17,7 @@ import org.larkspur.coordinator.recovery.TimeSpent;
  *
  * @param error null unless the job has failed
  * @param seconds null unless a leader has timed the attempt
+ * @param datasets those that it pinned; empty if the stored report does not say
  */
 public record AttemptReport(
         SortedMap<String, String> versions,
@@ -24,10 +25,14 @@ public record AttemptReport(
         List<Output> outputs,
         List<String> printed,
         JobError error,
-        TimeSpent seconds) {
+        TimeSpent seconds,
+        List<String> datasets) {
+    public AttemptReport {
+        datasets = Objects.requireNonNullElse(datasets, List.of());
+    }
 
-    static final AttemptReport BLANK =
-            new AttemptReport(new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null);
+    static final AttemptReport BLANK = new AttemptReport(
+            new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null, null, List.of());
 
     private static final int MAX_PRINTED_CHARACTERS = 200_000;
 
@@ -47,19 +52,10 @@ public record AttemptReport(
         }
     }
 
-    private AttemptReport(
-            SortedMap<String, String> versions,
-            Stats stats,
-            List<Output> outputs,
-            List<String> printed,
-            JobError error) {
-        this(versions, stats, outputs, printed, error, null);
-    }
-
     static AttemptReport of(RecoveryLog log) {
         Federation.Traffic traffic = log.traffic();
         Stats stats = new Stats(traffic.roundTrips(), traffic.bytesFromSites(), traffic.bytesToSites(), 0, 0, 0);
-        return new AttemptReport(log.versions(), stats, List.of(), List.of(), null);
+        return new AttemptReport(log.versions(), stats, List.of(), List.of(), null, null, log.datasets());
     }
 
     AttemptReport completed(JobResult result) {
@@ -79,15 +75,15 @@ public record AttemptReport(
                 loop.passes(),
                 loop.evaluations(),
                 loop.iterations());
-        return new AttemptReport(versions, whole, described, abridge(result.printed()), null);
+        return new AttemptReport(versions, whole, described, abridge(result.printed()), null, null, datasets);
     }
 
     AttemptReport failed(JobError failure) {
-        return new AttemptReport(versions, stats, List.of(), List.of(), failure);
+        return new AttemptReport(versions, stats, List.of(), List.of(), failure, null, datasets);
     }
 
     AttemptReport timed(TimeSpent spent) {
-        return new AttemptReport(versions, stats, outputs, printed, error, spent);
+        return new AttemptReport(versions, stats, outputs, printed, error, spent, datasets);
     }
 
     private static List<String> abridge(List<String> lines) {

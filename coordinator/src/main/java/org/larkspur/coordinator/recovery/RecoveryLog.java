@@ -118,7 +118,9 @@ public final class RecoveryLog implements AutoCloseable {
             Consortium consortium, AttemptId attempt, Submission submission, Supplier<Set<DatasetName>> datasets)
             throws InterruptedException {
         boolean hasPinned = inherited.filter(last -> !last.getUnpinned()).isPresent();
-        Set<DatasetName> read = hasPinned ? datasetsOf(inherited.orElseThrow()) : datasets.get();
+        Set<DatasetName> read = hasPinned
+                ? datasetsOf(inherited.orElseThrow())
+                : submission.repeatedDatasets().orElseGet(datasets);
         timer.begin(AttemptTimer.Phase.LINKS);
         Federation opened = inherited.isPresent()
                 ? consortium.resume(attempt, submission, resumption(inherited.get(), read))
@@ -231,6 +233,10 @@ public final class RecoveryLog implements AutoCloseable {
 
     public boolean isResumed() {
         return inherited.isPresent();
+    }
+
+    public synchronized List<String> datasets() {
+        return List.copyOf(state.getDatasetsList());
     }
 
     /** Empty until the attempt has pinned any. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.fragment.Refusal;
@@ -189,38 +190,51 @@ final class Session {
             outbox.post(OutgoingMessage.unreadable(coordinator, stamp));
             return;
         }
-        if (!hasEnoughLenders(open, datasets)) {
+        Map<String, Object> args = ArgumentCodec.decode(open.getArgsMap());
+        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript(), sites, repeats);
+        JobScript asked = JobScript.of(script.subject().scriptSha256(), args);
+        ServedJobs.Job own = new ServedJobs.Job(stamp.attempt().job(), sites);
+        ServedJobs.Job first = new ServedJobs.Job(repeats.orElse(own.id()), sites);
+        Predicate<ServedJobs.Job> wasServed =
+                job -> resumed.filter(version -> attempts.served().has(version, purpose.analyst(), asked, job))
+                        .isPresent();
+        if (!hasEnoughLenders(open, datasets, wasServed.test(first))) {
             refusals.granted(new Attempts.Refused<>(Refusal.FEW_LENDERS), purpose);
             return;
         }
-        Map<String, Object> args = ArgumentCodec.decode(open.getArgsMap());
-        OpenedScript script = new OpenedScript(Subject.of(open.getScript(), args), open.getScript(), sites, repeats);
+        if (repeats.isPresent() && resumed.filter(site::isRetired).isPresent() && !wasServed.test(own)) {
+            refusals.granted(new Attempts.Refused<>(Refusal.VERSION_GONE), purpose);
+            return;
+        }
         refusals.granted(
                         attempts.open(
-                                open.getTerm(),
-                                stamp.attempt(),
-                                purpose.analyst(),
-                                JobScript.of(script.subject().scriptSha256(), args),
-                                new ServedJobs.Job(
-                                        repeats.orElse(stamp.attempt().job()), sites),
-                                datasets,
-                                resumed),
+                                open.getTerm(), stamp.attempt(), purpose.analyst(), asked, first, datasets, resumed),
                         purpose)
-                .ifPresent(grant -> opened(
-                        new Purpose(
-                                purpose.analyst(),
-                                stamp,
-                                grant.value().version(),
-                                grant.lease().policy()),
-                        script,
-                        grant.lease()));
+                .ifPresent(grant -> {
+                    DataVersion version = grant.value().version();
+                    // A repeat may have to be resumed after its version is retired. Any job pins again if it finds more
+                    // holders.
+                    if (repeats.isPresent() || (resumed.isEmpty() && stamp.step() > 0)) {
+                        attempts.served().note(version, purpose.analyst(), asked, own);
+                    }
+                    opened(
+                            new Purpose(
+                                    purpose.analyst(),
+                                    stamp,
+                                    version,
+                                    grant.lease().policy()),
+                            script,
+                            grant.lease());
+                });
     }
 
-    private boolean hasEnoughLenders(Wire.Open open, Set<DatasetName> datasets) {
+    /** A job that was served before did not leave out a lender that has published the dataset since. */
+    private boolean hasEnoughLenders(Wire.Open open, Set<DatasetName> datasets, boolean wasServed) {
         return datasets.stream()
                 .filter(site.current().tables()::containsKey)
                 .map(dataset -> open.getLendersOrDefault(dataset.name(), Wire.Open.Lenders.getDefaultInstance()))
-                .allMatch(told -> new LenderCount(told.getIncluded(), told.getLeftOut()).satisfies(attempts.policy()));
+                .allMatch(told -> new LenderCount(told.getIncluded(), wasServed ? 0 : told.getLeftOut())
+                        .satisfies(attempts.policy()));
     }
 
     private synchronized void opened(Purpose purpose, OpenedScript script, Lease lease) {

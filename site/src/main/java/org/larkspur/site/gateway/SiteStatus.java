@@ -55,6 +55,10 @@ final class SiteStatus {
         store.ledger().recorded(version, proposal);
     }
 
+    boolean isRetired(DataVersion version) {
+        return store.isRetired(version);
+    }
+
     SiteStore.Current toAnnounce() {
         return store.toAnnounce();
     }

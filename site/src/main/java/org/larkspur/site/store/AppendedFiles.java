@@ -2,15 +2,14 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.site.source.SourceFiles;
 
 /**
  * Hashes of the files without keys that a site has appended. They show a repeated append even after its rows were corrected or moved. A
@@ -43,12 +42,8 @@ final class AppendedFiles {
     }
 
     private static String hashOf(Path source) throws IOException {
-        try (Stream<Path> files = Files.walk(source, FileVisitOption.FOLLOW_LINKS);
-                DigestOutputStream out = new DigestOutputStream(OutputStream.nullOutputStream(), Sha256.begin())) {
-            for (Path file : files.filter(Files::isRegularFile)
-                    .filter(Files::isReadable)
-                    .sorted()
-                    .toList()) {
+        try (DigestOutputStream out = new DigestOutputStream(OutputStream.nullOutputStream(), Sha256.begin())) {
+            for (Path file : SourceFiles.partsOf(source)) {
                 Files.copy(file, out);
             }
             return HexFormat.of().formatHex(out.getMessageDigest().digest());

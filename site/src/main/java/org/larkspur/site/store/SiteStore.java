@@ -203,6 +203,11 @@ public final class SiteStore implements AutoCloseable {
         return versions.merelyKept();
     }
 
+    /** Whether it has ever been older than the versions that are kept. It stays only for the jobs that are running on it. */
+    public boolean isRetired(DataVersion version) {
+        return versions.retired().contains(version);
+    }
+
     public void keepOldVersions(int count) {
         versions.keep(count);
     }
@@ -241,6 +246,7 @@ public final class SiteStore implements AutoCloseable {
 
     private Published publishFolder(Path folder, Delivery delivery, DroppedRows drops, boolean append)
             throws IOException {
+        SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
             Publication served = versions.publications().getLast();
@@ -251,7 +257,8 @@ public final class SiteStore implements AutoCloseable {
                 restorer.mendSchema(part);
             }
             archive.requireSchemas(served, delivered, folder);
-            List<DatasetChange> changes = publish(delivery, drops);
+            List<DatasetChange> changes =
+                    publish((reader, appended) -> stamps.requireUnchanged(delivery.to(reader, appended)), drops);
             return Published.of(current().version(), changes, delivered, strays, append);
         } finally {
             disks.unlock();
@@ -313,7 +320,7 @@ public final class SiteStore implements AutoCloseable {
                 catchUp();
                 if (behind().isEmpty()) {
                     files.mend();
-                    recorder.tidy(versions.retireUnpinned());
+                    recorder.tidy(versions.retireOld());
                 }
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);

@@ -70,7 +70,8 @@ public final class VersionFiles {
         NumberedVersion first = new NumberedVersion(1, publications.getLast().version(), Map.of());
         Durable.write(
                 archiveFolder.resolve(HISTORY),
-                CheckedJson.encode(new VersionRecord(first, List.of(), List.of(), publications, tables, List.of())));
+                CheckedJson.encode(
+                        new VersionRecord(first, List.of(), List.of(), publications, tables, List.of(), List.of())));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {

@@ -16,6 +16,7 @@ import org.larkspur.protocol.codec.NumberedVersion;
  * @param publications those that jobs may still use, oldest first
  * @param tables those that were published lately, served or not, each dataset's latest first
  * @param appended for {@link AppendedFiles}
+ * @param retired those of the publications on which no new job may begin
  */
 record VersionRecord(
         NumberedVersion latest,
@@ -23,9 +24,11 @@ record VersionRecord(
         List<NumberedVersion> missed,
         List<Publication> publications,
         List<Publication.Part> tables,
-        List<String> appended) {
+        List<String> appended,
+        List<DataVersion> retired) {
     static final VersionRecord EMPTY = new VersionRecord(
             new NumberedVersion(0, new DataVersion("none"), Map.of()),
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -57,7 +60,8 @@ record VersionRecord(
                         .toList();
         NumberedVersion numbered =
                 NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), current.holdings());
-        return new VersionRecord(numbered, before, missed, served, tables, appended).remembering(served.getLast());
+        return new VersionRecord(numbered, before, missed, served, tables, appended, retired)
+                .remembering(served.getLast());
     }
 
     /** The same version under a number that follows that publication, and all before it. */
@@ -69,23 +73,24 @@ record VersionRecord(
                 List.of(),
                 publications,
                 tables,
-                appended);
+                appended,
+                retired);
     }
 
     VersionRecord missing(Optional<NumberedVersion> seen) {
-        return new VersionRecord(latest, earlier, seen.stream().toList(), publications, tables, appended);
+        return new VersionRecord(latest, earlier, seen.stream().toList(), publications, tables, appended, retired);
     }
 
     VersionRecord withAppended(List<String> hashes) {
-        return new VersionRecord(latest, earlier, missed, publications, tables, hashes);
+        return new VersionRecord(latest, earlier, missed, publications, tables, hashes, retired);
     }
 
-    VersionRecord listing(List<Publication> served) {
-        return new VersionRecord(latest, earlier, missed, served, tables, appended);
+    VersionRecord listing(List<Publication> served, List<DataVersion> closed) {
+        return new VersionRecord(latest, earlier, missed, served, tables, appended, closed);
     }
 
     VersionRecord withTables(List<Publication.Part> history) {
-        return new VersionRecord(latest, earlier, missed, publications, history, appended);
+        return new VersionRecord(latest, earlier, missed, publications, history, appended, retired);
     }
 
     VersionRecord remembering(Publication publication) {

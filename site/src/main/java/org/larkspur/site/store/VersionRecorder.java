@@ -64,6 +64,7 @@ final class VersionRecorder {
             throw archive.cannotRebuild(last.version(), e);
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
+        versions.retire(files.record().retired());
         serve(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), files::update);
     }
 
@@ -133,8 +134,9 @@ final class VersionRecorder {
             List<SegmentList> lists = parts.stream()
                     .map(part -> directory.listOf(part.table()).orElseThrow())
                     .toList();
-            if (!archive.publications().equals(served)) {
-                files.update(files.record().listing(served));
+            VersionRecord listed = files.record().listing(served, versions.retired());
+            if (!listed.equals(files.record())) {
+                files.update(listed);
             }
             directory.keepOnly(parts, served.isEmpty() ? unlisted : lists);
             archive.keepOnly(parts, lists);

@@ -21,6 +21,7 @@ final class Versions {
         private final Snapshot snapshot;
         private long keptUntilNanos;
         private int pins;
+        private boolean retired;
 
         Served(Publication publication, Snapshot snapshot, Duration grace) {
             this.publication = publication;
@@ -38,6 +39,7 @@ final class Versions {
         Served known = served.get(publication.version());
         Served next = known == null ? new Served(publication, snapshot, grace) : known;
         next.publication = publication;
+        next.retired = false;
         served.putLast(publication.version(), next);
     }
 
@@ -96,13 +98,24 @@ final class Versions {
                 .count();
     }
 
-    /** @return whether any version was retired */
-    synchronized boolean retireUnpinned() {
-        return served.values()
-                .removeAll(served.sequencedValues().reversed().stream()
-                        .skip(1L + kept)
-                        .filter(Served::isUnused)
-                        .toList());
+    /**
+     * Retires for good the versions beyond those that are kept, and drops the retired ones that nothing pins.
+     *
+     * @return whether anything has changed
+     */
+    synchronized boolean retireOld() {
+        List<DataVersion> before = retired();
+        retire(served.sequencedKeySet().reversed().stream().skip(1L + kept).toList());
+        boolean dropped = served.values().removeIf(version -> version.retired && version.isUnused());
+        return dropped || !retired().equals(before);
+    }
+
+    synchronized void retire(List<DataVersion> old) {
+        served.forEach((name, version) -> version.retired |= old.contains(name));
+    }
+
+    synchronized List<DataVersion> retired() {
+        return served.keySet().stream().filter(name -> served.get(name).retired).toList();
     }
 
     private Pin pin(Served version) {

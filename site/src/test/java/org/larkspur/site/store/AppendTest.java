@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -178,6 +179,33 @@ class AppendTest {
         }
         try (SiteStore store = open(first)) {
             assertRefused(store, csv("b,a", 100, 160, "%d,1"), "these very rows were added to 'loans' before");
+        }
+    }
+
+    /** The first publisher's listener holds the store, as an earlier import would, while the second's file is written again. */
+    @Test
+    void aFileThatIsWrittenAgainAfterTheCommandCameIsNotTakenForAWholeOne() throws Exception {
+        try (SiteStore store = open(csv("key,a", 0, 100, "%d,1"))) {
+            Path month = csv("key,a", 200, 400, "%d,1");
+            Path half = csv("key,a", 200, 300, "%d,1");
+            FutureTask<Published> append = new FutureTask<>(() -> store.append(month));
+            Thread appender = Thread.ofPlatform().daemon().unstarted(append);
+            store.onPublish(() -> {
+                if (!appender.isAlive()) {
+                    appender.start();
+                    while (appender.isAlive() && appender.getState() != Thread.State.WAITING) {
+                        Thread.onSpinWait();
+                    }
+                    assertThat(half.resolve("loans.csv")
+                                    .toFile()
+                                    .renameTo(month.resolve("loans.csv").toFile()))
+                            .isTrue();
+                }
+            });
+            store.append(csv("key,a", 100, 200, "%d,1"));
+
+            assertThatThrownBy(append::get).hasMessageContaining("its files changed while they were read");
+            assertThat(store.current().tables().get(Disks.LOANS).rows()).isEqualTo(200);
         }
     }
 
