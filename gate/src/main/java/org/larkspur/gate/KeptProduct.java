@@ -17,7 +17,8 @@ import org.larkspur.kernels.gram.Panel;
  * the gate judge it by its real terms on the table's {@link AuditSample}.
  *
  * <p>The value equals that of a pass up to rounding if the views are faithful, the table is in the safe range, and the
- * product is finite and does not cancel. Otherwise the site makes the pass.
+ * product is finite and does not cancel. Otherwise the site makes the pass. A single cell that has cancelled, in the table or in the
+ * product, leaves with the size of its terms, as it does from a pass.
  */
 public final class KeptProduct {
     /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
@@ -73,6 +74,7 @@ public final class KeptProduct {
             return Optional.empty();
         }
         double[] product = new double[left.cols() * factor.cols()];
+        double[] sizes = new double[product.length];
         List<SampleAudit> audits = new ArrayList<>();
         for (int c = 0; c < factor.cols(); c++) {
             ProductCoefficients form = new ProductCoefficients(whole, tableRows, right, factor, c);
@@ -84,10 +86,19 @@ public final class KeptProduct {
             }
             for (int k = 0; k < leftCols.length; k++) {
                 product[k * factor.cols() + c] = left.scales()[k] * form.productWith(leftCols[k], left.shifts()[k]);
+                sizes[k * factor.cols() + c] = Math.abs(left.scales()[k]) * sizeOfTerms(form, k);
             }
             audits.add(audit(form, rules));
         }
-        return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), audits);
+        return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), sizes, audits);
+    }
+
+    /** The larger of what the product adds up, and what the table's cells are likely to have added up. */
+    private double sizeOfTerms(ProductCoefficients form, int k) {
+        double shift = left.shifts()[k];
+        return Math.max(
+                form.magnitudeWith(leftCols[k], shift),
+                form.size() * MomentSizes.ofColumn(whole.side(), leftCols[k], shift));
     }
 
     /** Whether too little is left of the product's terms, with each left column under this scale. */

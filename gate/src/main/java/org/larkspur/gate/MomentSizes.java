@@ -22,8 +22,8 @@ final class MomentSizes {
             // The diagonal tells the coordinator as much.
             return Optional.empty();
         }
-        double[] left = sizesOf(sums.left(), released.leftPivot());
-        double[] right = sizesOf(sums.right(), released.rightPivot());
+        double[] left = ofColumns(sums.left(), released.leftPivot().values());
+        double[] right = ofColumns(sums.right(), released.rightPivot().values());
         double[] told = new double[left.length + right.length];
         Matrix cells = released.cells();
         double weight = cells.get(left.length - 1, right.length - 1);
@@ -65,13 +65,15 @@ final class MomentSizes {
     }
 
     /** Terms of random signs add up to the product of two columns' norms over the root of the rows. */
-    private static double[] sizesOf(MomentSide side, Matrix pivots) {
+    static double ofColumn(MomentSide side, int col, double pivot) {
+        double size = Math.sqrt(Math.abs(side.unsignedSquares(col, pivot)) / Math.sqrt((double) side.rows()));
+        return size > 0 && Double.isFinite(size) ? Math.scalb(1.0, Math.getExponent(size * Math.sqrt(2))) : 0;
+    }
+
+    /** The same for each column, and last for that of ones. */
+    static double[] ofColumns(MomentSide side, double[] pivots) {
         double[] sizes = new double[side.ones() + 1];
-        Arrays.setAll(sizes, col -> {
-            double squares = side.unsignedSquares(col, col == side.ones() ? 0 : pivots.get(0, col));
-            double size = Math.sqrt(Math.abs(squares) / Math.sqrt((double) side.rows()));
-            return size > 0 && Double.isFinite(size) ? Math.scalb(1.0, Math.getExponent(size * Math.sqrt(2))) : 0;
-        });
+        Arrays.setAll(sizes, col -> ofColumn(side, col, col == side.ones() ? 0 : pivots[col]));
         return sizes;
     }
 }

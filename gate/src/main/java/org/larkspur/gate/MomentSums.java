@@ -40,6 +40,15 @@ public record MomentSums(MomentSide left, MomentSide right, WeightProfile weight
                 + leftStep * rightStep * left.sums()[left.ones()];
     }
 
+    /** The size of what {@link #about} adds to the cell, at which its result is rounded. */
+    double addedByMove(int i, double leftPivot, int j, double rightPivot) {
+        double leftStep = left.pivots()[i] - leftPivot;
+        double rightStep = right.pivots()[j] - rightPivot;
+        return Math.abs(leftStep * right.sums()[j])
+                + Math.abs(rightStep * left.sums()[i])
+                + Math.abs(leftStep * rightStep * left.sums()[left.ones()]);
+    }
+
     /** Whether the sums alone show that no row contributes to a cell. */
     boolean surelyEmpty(int i, int j) {
         return left.profile().nonZero(i) == 0
@@ -59,7 +68,8 @@ public record MomentSums(MomentSide left, MomentSide right, WeightProfile weight
                 * right.profile().reach(j, rightPivot);
     }
 
-    private boolean oneSigned(int i, int j) {
+    /** Whether all of a cell's terms, about no pivots, have one sign. */
+    boolean oneSigned(int i, int j) {
         return weights.oneSigned()
                 && left.profile().oneSigned(i)
                 && right.profile().oneSigned(j);

@@ -25,6 +25,9 @@ public final class Pivots {
     /** A small sample's range is some three deviations, so this stays well within what is tolerable. */
     private static final double SUITABLE_RANGES = 2.5;
 
+    /** Terms of one sign lose nothing when they are summed as they are, so a move may cost them only so much. */
+    private static final double LEAST_KEPT_OF_ONE_SIGN = 0x1p-8;
+
     private Pivots() {}
 
     /** The median of each column whose sample huddles far from zero. Columns with zeros keep them exact. */
@@ -64,6 +67,31 @@ public final class Pivots {
         return IntStream.range(0, side.ones())
                 .anyMatch(col ->
                         hasMean(side, col) && Math.abs(side.offset(col)) > TOLERABLE_DEVIATIONS * deviation(side, col));
+    }
+
+    /**
+     * Whether the move to the fitted pivots would cancel digits that summing about them keeps. It does if some group of rows, such
+     * as the closed loans, has far smaller values than those that a pivot came from. The accuracy check cannot be told of that
+     * loss, whose size is that of a guessed pivot. It only knows of the loss in adding terms of random signs.
+     */
+    public static boolean moveCancels(MomentSums sums) {
+        double[] left = fitted(sums.left());
+        double[] right = fitted(sums.right());
+        double[] leftSizes = MomentSizes.ofColumns(sums.left(), left);
+        double[] rightSizes = MomentSizes.ofColumns(sums.right(), right);
+        for (int i = 0; i < leftSizes.length; i++) {
+            for (int j = 0; j < rightSizes.length; j++) {
+                double added = sums.addedByMove(i, left[i], j, right[j]);
+                double kept = Math.abs(sums.about(i, left[i], j, right[j]));
+                boolean cancels = left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j)
+                        ? kept < LEAST_KEPT_OF_ONE_SIGN * added
+                        : kept < ReleaseGate.CANCELLED * added && added > leftSizes[i] * rightSizes[j];
+                if (cancels) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** For each column, zero or the roundest number within a deviation of its mean. */

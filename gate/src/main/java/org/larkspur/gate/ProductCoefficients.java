@@ -20,6 +20,7 @@ final class ProductCoefficients {
     private final int[] used;
     private final double[] products;
     private final double[] magnitudes;
+    private final double size;
 
     ProductCoefficients(
             TableOutline table, IntFunction<double[]> tableRows, ColumnView view, Matrix factor, int factorCol) {
@@ -43,9 +44,13 @@ final class ProductCoefficients {
         used = read.stream().toArray();
         products = new double[pivots.length];
         magnitudes = new double[pivots.length];
+        double squares = 0;
         for (int col : used) {
             addTableRow(tableRows.apply(col), coefficients[col]);
+            double term = coefficients[col] * table.sizes[col];
+            squares += term * term;
         }
+        size = Math.sqrt(squares);
     }
 
     private void addTableRow(double[] row, double coefficient) {
@@ -69,6 +74,11 @@ final class ProductCoefficients {
     /** The sum of the magnitudes that {@link #productWith} adds up, to which its rounding error is proportional. */
     double magnitudeWith(int col, double shift) {
         return magnitudes[col] + Math.abs(pivots[col] - shift) * magnitudes[ones()];
+    }
+
+    /** What {@link MomentSizes#ofColumn} would be for the form, if its columns were unrelated. */
+    double size() {
+        return size;
     }
 
     /** The scale that gives {@code x[col] - shift} a norm of about one, or zero for a column of zeros. */

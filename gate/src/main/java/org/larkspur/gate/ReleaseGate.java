@@ -113,10 +113,18 @@ public final class ReleaseGate {
 
     /** The sum of the terms' magnitudes passes rules 3 and 4 whenever their sum does, and only its exponent is told. */
     private void noteCancellation(int cell, double likelySize) {
-        if (Math.abs(values[cell]) < CANCELLED * likelySize || Double.isInfinite(likelySize)) {
+        double size = sizeToTell(values[cell], likelySize);
+        if (size > 0) {
             cancelled = cancelled == null ? new double[values.length] : cancelled;
-            cancelled[cell] = Math.scalb(1.0, Math.getExponent(likelySize));
+            cancelled[cell] = size;
         }
+    }
+
+    /** A power of two, or zero unless the value's terms have cancelled or overflowed. */
+    static double sizeToTell(double value, double likelySize) {
+        return Math.abs(value) < CANCELLED * likelySize || Double.isInfinite(likelySize)
+                ? Math.scalb(1.0, Math.getExponent(likelySize))
+                : 0;
     }
 
     void refuse(Optional<Refusal> reason) {

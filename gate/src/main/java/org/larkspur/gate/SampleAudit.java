@@ -71,8 +71,12 @@ final class SampleAudit {
         return doubtful.isEmpty();
     }
 
-    /** The product, if the audit of each of its columns is settled. */
-    static Optional<Cleared> clear(Matrix product, List<SampleAudit> columns) {
+    /**
+     * The product, if the audit of each of its columns is settled.
+     *
+     * @param sizes of each cell's terms
+     */
+    static Optional<Cleared> clear(Matrix product, double[] sizes, List<SampleAudit> columns) {
         if (columns.size() != product.cols() || !columns.stream().allMatch(audit -> audit.doubtful.isEmpty())) {
             return Optional.empty();
         }
@@ -80,6 +84,10 @@ final class SampleAudit {
                 .filter(audit -> audit.strips.length > 0)
                 .mapToLong(audit -> audit.rules.rules().threshold())
                 .min();
-        return Optional.of(new Cleared(new Cells(product), minRows));
+        double[] told = new double[sizes.length];
+        Arrays.setAll(told, cell -> ReleaseGate.sizeToTell(product.values()[cell], sizes[cell]));
+        Optional<Matrix> cancelled =
+                Optional.of(new Matrix(product.rows(), product.cols(), told)).filter(any -> !any.isZero());
+        return Optional.of(new Cleared(new Cells(product, cancelled), minRows));
     }
 }

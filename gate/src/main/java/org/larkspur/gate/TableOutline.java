@@ -10,10 +10,14 @@ public final class TableOutline {
     final WeightProfile weights;
     final BitSet faultyColumns;
 
-    /** Both end in the column of ones. */
+    /** All three end in the column of ones. */
     final double[] pivots;
 
     final double[] diagonal;
+
+    /** See {@link MomentSizes#ofColumn}. */
+    final double[] sizes;
+
     private final MomentSide side;
 
     public TableOutline(AuditedTable whole) {
@@ -25,6 +29,7 @@ public final class TableOutline {
                 .mapToDouble(col -> cells.get(col, col))
                 .toArray();
         side = whole.side();
+        sizes = MomentSizes.ofColumns(side, pivots);
     }
 
     public MomentSide side() {

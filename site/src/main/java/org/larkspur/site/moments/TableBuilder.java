@@ -103,7 +103,7 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
     }
 
     private static boolean misplaced(MomentSums sums) {
-        return Pivots.misplaced(sums.left()) || Pivots.misplaced(sums.right());
+        return Pivots.misplaced(sums.left()) || Pivots.misplaced(sums.right()) || Pivots.moveCancels(sums);
     }
 
     private MomentSums sumAgain(MomentSums sums) {
