@@ -21,6 +21,16 @@ class RowLocationsTest {
     }
 
     @Test
+    void aJoinedValueLiesWhereItsFirstOperandDoes() {
+        assertThat(cells("cbind(siteRows(cbind(X, Z)), siteRows(2 * X[, 1] * Z))"))
+                .containsExactly(120, 120, 120, 120);
+        assertThat(cells("cbind(siteRows(cbind(Z, X)), siteRows(2 * Z * X[, 1]))"))
+                .containsExactly(240, 240);
+        assertThat(cells("cbind(nrow(atSite(cbind(X, Z), 1)), nrow(atSite(cbind(Z, X), 1)))"))
+                .containsExactly(120, 240);
+    }
+
+    @Test
     void aLocalCohortKeepsOnlyTheConditionsAtItsOwnSites() {
         assertThat(cells("cbind(is.local(X), is.local(X, Z), is.local(C), is.local(localCohort(C)))"))
                 .containsExactly(1, 0, 0, 1);

@@ -1,9 +1,10 @@
 package org.larkspur.algebra.rows;
 
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.larkspur.algebra.BinaryOp;
@@ -158,7 +159,7 @@ public final class RowExpr {
         return lineage;
     }
 
-    /** The datasets that the recipe reads, not counting those behind a {@link RowOp.Recall}. */
+    /** The datasets that the recipe reads, in the order of their names, not counting those behind a {@link RowOp.Recall}. */
     public Set<DatasetName> datasets() {
         return datasets;
     }
@@ -192,9 +193,9 @@ public final class RowExpr {
             if (all.isEmpty() || (expr.datasets.size() > all.size() && expr.datasets.containsAll(all))) {
                 all = expr.datasets;
             } else if (!all.containsAll(expr.datasets)) {
-                Set<DatasetName> both = new HashSet<>(all);
+                Set<DatasetName> both = new TreeSet<>(all);
                 both.addAll(expr.datasets);
-                all = Set.of(both.toArray(DatasetName[]::new));
+                all = Collections.unmodifiableSet(both);
             }
         }
         return all;

@@ -3,8 +3,12 @@ package org.larkspur.language.builtin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.language.operator.Elementwise;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Items;
@@ -17,16 +21,25 @@ final class LevelSets {
 
     static void defineIn(Library library) {
         library.define("is.element", "el, set", LevelSets::isElement);
-        library.define("is.code", "X, codes", LevelSets::isCode);
+        library.define("is.code", "X, codes, whole?", LevelSets::isCode);
     }
 
-    /** The same for a column of whole numbers, such as a text column's codes. */
+    /** The same for numbers. A caller that knows them to be whole, as a text column's codes are, may spare the test of that. */
     private static Value isCode(Call call) {
         double[] codes = call.graph().need(call.central("codes")).values();
         if (codes.length == 0 || Arrays.stream(codes).anyMatch(code -> code != (int) code)) {
             throw Errors.script("is.code takes one or more whole numbers", "For levels by name, use is.element.");
         }
-        return isAny(call, call.value("X"), Arrays.stream(codes).mapToInt(code -> (int) code));
+        Value column = call.value("X");
+        Set<Integer> wanted = Arrays.stream(codes).mapToObj(code -> (int) code).collect(Collectors.toSet());
+        Value test = isAny(call, column, wanted.stream().mapToInt(code -> code));
+        boolean hasNeighbours = wanted.stream().anyMatch(code -> wanted.contains(code + 1));
+        return hasNeighbours && !call.flag("whole", false)
+                ? call.apply(
+                        BinaryOp.AND,
+                        test,
+                        call.apply(BinaryOp.EQUAL, Elementwise.unary(call.graph(), UnaryOp.FLOOR, column), column))
+                : test;
     }
 
     private static Value isElement(Call call) {

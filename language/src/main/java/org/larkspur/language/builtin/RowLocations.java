@@ -141,8 +141,16 @@ final class RowLocations {
         return mapsOf(graph, part).allMatch(home::liesWith);
     }
 
+    /** Of a value that spans lenders and a partner, it is the side of its first operand. */
     private static FederationMap homeOf(Graph graph, Rows rows) {
-        return mapsOf(graph, recipe(graph, rows)).findFirst().orElse(rows.set().base());
+        RowExpr first = recipe(graph, rows);
+        while (first.datasets().size() > 1) {
+            first = first.inputs().stream()
+                    .filter(RowExpr::variesByRow)
+                    .findFirst()
+                    .orElseThrow();
+        }
+        return mapsOf(graph, first).findFirst().orElse(rows.set().base());
     }
 
     private static Stream<FederationMap> mapsOf(Graph graph, RowExpr part) {
