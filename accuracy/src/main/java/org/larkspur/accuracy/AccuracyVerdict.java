@@ -17,6 +17,9 @@ public sealed interface AccuracyVerdict {
     /** @param reordered whether the plan changed the order of operations, so that the script as written may do better */
     record Unstable(LarkspurException reason, boolean reordered) implements AccuracyVerdict {}
 
+    /** Nothing speaks against the result, but a part of the check could not be made. It holds no result, so none is returned. */
+    record Unchecked(LarkspurException reason) implements AccuracyVerdict {}
+
     /** The data broke a premise of the plan's rewrites, so the script must be planned under this forcing and run again. */
     record Replan(Forcing forcing) implements AccuracyVerdict {}
 }

@@ -150,7 +150,7 @@ final class BothArms {
     }
 
     private Optional<AccuracyVerdict> objection(Path own, Path other, List<Double> errors) {
-        if (other.verdict instanceof AccuracyVerdict.Replan) {
+        if (other.verdict instanceof AccuracyVerdict.Replan || other.verdict instanceof AccuracyVerdict.Unchecked) {
             return Optional.of(other.verdict);
         }
         return own.verdict instanceof AccuracyVerdict.Vouched ours

@@ -7,6 +7,7 @@ import java.util.Locale;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.Progress;
+import org.larkspur.language.value.MemoryAccount;
 
 /** Compares the perturbed runs' results with the script's own, and words the refusals. */
 final class Drift {
@@ -81,7 +82,10 @@ final class Drift {
         // A perturbed aggregate takes a little more of a site's memory, which says nothing of the script's stability.
         boolean tooLarge =
                 failure.code() == ErrorCode.LIMIT_EXCEEDED && failure.refusal().isPresent();
-        return tooLarge || failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE
+        return tooLarge
+                        || MemoryAccount.isExhausted(failure)
+                        || failure.code() == ErrorCode.CANCELLED
+                        || failure.code() == ErrorCode.NUMERICALLY_UNSTABLE
                 ? failure
                 : new LarkspurException(
                         ErrorCode.NUMERICALLY_UNSTABLE,

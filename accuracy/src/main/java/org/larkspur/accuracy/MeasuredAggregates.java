@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.algebra.Matrix;
@@ -30,7 +31,7 @@ public final class MeasuredAggregates {
     /** Empty if a premise of the plan fails, or the runs show a sign of having agreed by luck. */
     public static Optional<MeasuredAggregates> of(
             Function<Rounding, PlannedRun> start, ReplySource source, double tolerance) throws InterruptedException {
-        RangeVerification verification = new RangeVerification(start, source);
+        RangeVerification verification = new RangeVerification(start, source, AnswerStore.NONE);
         boolean measured = new CheckedRun(verification::start, verification::answer, MIRRORED_PAIR, false)
                         .verdict(tolerance)
                         .filter(AccuracyVerdict.Vouched.class::isInstance)

@@ -1,30 +1,30 @@
 package org.larkspur.accuracy;
 
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.accuracy.ranges.Assumptions;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
+import org.larkspur.accuracy.ranges.RoundedCells;
 import org.larkspur.accuracy.ranges.WantedCheck;
+import org.larkspur.accuracy.ranges.WholeSum;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.RangeCheck;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
@@ -34,7 +34,6 @@ import org.larkspur.language.RangeObserver;
 import org.larkspur.language.Rounding;
 import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.PlannedRun;
-import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
 
 /**
@@ -44,11 +43,10 @@ import org.larkspur.planner.Reply;
  */
 final class RangeVerification {
     private static final int TRIES_AT_A_PROOF = 6;
-    private static final long MOST_CELLS_IN_A_STEP = 1 << 20;
 
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
-    private final AggregateHistory history = new AggregateHistory();
+    private final AggregateHistory history;
     private PlannedRun own;
     private Rounding ofOwn = Rounding.NONE;
 
@@ -57,6 +55,13 @@ final class RangeVerification {
 
     private Operands operands = new Operands();
     private boolean leftAHazardUnchecked;
+    private List<WholeSum> wholeSums = List.of();
+
+    /** Whether the runs that were started last include an amplified pair. */
+    private boolean hasAmplifiedRuns;
+
+    /** The whole cells that amplified runs move. Null until such runs have to stand in for the sites. */
+    private Map<AggregateHistory.Kind, BitSet> movedWholeCells;
 
     /** Leaves every value as it is. */
     private record Ranged(Optional<RangeObserver> ranges, Rounding replayed) implements Rounding {
@@ -80,8 +85,7 @@ final class RangeVerification {
     private record Outcome(
             Optional<LarkspurException> refusal,
             List<Fork> forks,
-            boolean ended,
-            List<WantedCheck> wholeSums,
+            List<WholeSum> wholeSums,
             Set<Lineage> confirmed,
             Set<Lineage> refuted) {
         boolean isInDoubt() {
@@ -89,11 +93,12 @@ final class RangeVerification {
         }
 
         Outcome after(Outcome narrower) {
-            return narrower.ended && (refusal.isPresent() || narrower.refusal.isEmpty()) ? narrower : this;
+            return refusal.isPresent() || narrower.refusal.isEmpty() ? narrower : this;
         }
     }
 
-    RangeVerification(Function<Rounding, PlannedRun> start, ReplySource source) {
+    RangeVerification(Function<Rounding, PlannedRun> start, ReplySource source, AnswerStore store) {
+        this.history = new AggregateHistory(store);
         this.start = start;
         this.source = source;
     }
@@ -104,11 +109,15 @@ final class RangeVerification {
         if (rounding.isExact()) {
             own = run;
             ofOwn = rounding;
+            hasAmplifiedRuns = false;
             return run.through(history.ofOwnRun());
         }
         if (rounding instanceof CentralRounding centre && centre.followsTheScript()) {
             history.add(centre.loopResults());
-            return run.through(history.ofPerturbedRun(centre.amplification()));
+            hasAmplifiedRuns |= centre.isAmplified();
+            boolean movesWholeCells = centre.isAmplified() && movedWholeCells != null;
+            return run.through(history.ofPerturbedRun(
+                    centre.amplification(), movesWholeCells ? movedWholeCells : Map.of(), centre));
         }
         return run;
     }
@@ -123,7 +132,7 @@ final class RangeVerification {
     BothArms.Path review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
         leftAHazardUnchecked = false;
         AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
-                ? refutation(tolerance).orElse(verdict)
+                ? objection(tolerance).orElse(verdict)
                 : verdict;
         Optional<AccuracyVerdict> proof =
                 reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance) : Optional.empty();
@@ -142,49 +151,85 @@ final class RangeVerification {
 
     boolean confirms(MeasuredRanges hopeful) throws InterruptedException {
         List<WantedCheck> wanted = hopeful.wanted();
-        Map<Lineage, Reply> replies = ask(wanted);
+        Map<Lineage, Reply> replies = sites().ask(wanted);
         return !hopeful.leftAHazardUnchecked()
                 && wanted.stream()
-                        .allMatch(one -> findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
+                        .allMatch(one ->
+                                SiteChecks.findingOf(replies.get(one.check().lineage())) == Finding.CONFIRMED);
     }
 
     /**
      * No run moves a sum that came out whole, so none has measured what that does to later aggregates. Returns false if it may
-     * matter to one, and the sites say that such a sum is rounded.
+     * matter to one, and the sites do not confirm that such a sum is exact.
      *
      * @param adapter fits the ranges to the script that is replayed
      */
     boolean confirmsWholeSums(double tolerance, UnaryOperator<RangeObserver> adapter) throws InterruptedException {
         MeasuredRanges kinked = withKinkedWholeSums(tolerance);
-        if (replay(adapter.apply(kinked)).isEmpty()) {
+        try {
+            replay(adapter.apply(kinked));
+        } catch (UnfinishedReplay _) {
             return false;
         }
-        List<WantedCheck> sums = kinked.passedOnAKink() ? kinked.wholeSums() : List.of();
-        return withFinding(Finding.REFUTED, sums, ask(sums)).isEmpty();
+        return !kinked.passedOnAKink()
+                || new WholeSumChecks(sites()).bySum(kinked.wholeSums()).isEmpty();
+    }
+
+    private SiteChecks sites() {
+        return new SiteChecks(own, source);
     }
 
     private MeasuredRanges withKinkedWholeSums(double tolerance) {
-        return measured(tolerance, Assumptions.FIRST.withKinksIn(_ -> true), _ -> Finding.UNKNOWN);
+        return measured(tolerance, Assumptions.FIRST.withKinksIn(RoundedCells.ALL), _ -> Finding.NOT_YET_ASKED);
     }
 
-    /** Whether the last review has trusted a recipe that may have a kink, and that the sites have not checked. */
-    boolean leftAHazardUnchecked() {
-        return leftAHazardUnchecked;
+    private Optional<AccuracyVerdict> objection(double tolerance) throws InterruptedException {
+        try {
+            Optional<AccuracyVerdict> refutation = refutation(tolerance);
+            return refutation.isEmpty() && leftAHazardUnchecked && !runsStoodInForTheSites()
+                    ? Optional.of(new AccuracyVerdict.Unchecked(uncheckedRecipe(LarkspurException.NO_LINE)))
+                    : refutation;
+        } catch (UnfinishedReplay unfinished) {
+            return Optional.of(new AccuracyVerdict.Unchecked(unfinished.reason()));
+        }
+    }
+
+    /** Amplified runs do, if they move each whole sum that the sites do not confirm. Those that start from now on will. */
+    private boolean runsStoodInForTheSites() throws InterruptedException {
+        if (movedWholeCells != null) {
+            return hasAmplifiedRuns;
+        }
+        RoundedCells rounded = new WholeSumChecks(sites()).byCell(wholeSums);
+        movedWholeCells = new HashMap<>();
+        for (WholeSum sum : wholeSums) {
+            movedWholeCells
+                    .computeIfAbsent(AggregateHistory.Kind.of(sum.line(), sum.aggregate()), _ -> new BitSet())
+                    .or(rounded.of(sum));
+        }
+        return hasAmplifiedRuns && rounded.isEmpty();
+    }
+
+    private static LarkspurException uncheckedRecipe(int line) {
+        return new LarkspurException(
+                ErrorCode.NUMERICALLY_UNSTABLE,
+                "rounding may decide this aggregate, and the sites could not check it",
+                "They check row expressions of up to " + RangeCheck.MOST_STEPS
+                        + " operators. Use a shorter one, or have the script's approval drafted again.",
+                line);
     }
 
     /** A refusal or a fork stands unless a replay with narrower ranges gets to the end without one. */
-    private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException {
+    private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException, UnfinishedReplay {
         Outcome outcome = tried(tolerance, Assumptions.FIRST);
         if (!outcome.isInDoubt() && !outcome.wholeSums().isEmpty() && magnifiesWholeSums(tolerance)) {
-            Set<Lineage> inexact = withFinding(Finding.REFUTED, outcome.wholeSums(), ask(outcome.wholeSums()));
+            RoundedCells inexact = new WholeSumChecks(sites()).bySum(outcome.wholeSums());
             if (!inexact.isEmpty()) {
-                outcome = tried(tolerance, Assumptions.FIRST.withKinksIn(inexact::contains));
+                outcome = tried(tolerance, Assumptions.FIRST.withKinksIn(inexact));
             }
         }
         if (outcome.isInDoubt()) {
-            Predicate<Lineage> isExact = outcome.wholeSums().isEmpty() ? _ -> false : exactWholeSums(tolerance);
-            Assumptions narrower =
-                    Assumptions.FIRST.withKinksIn(isExact.negate()).relatingErrors();
+            RoundedCells inexact = outcome.wholeSums().isEmpty() ? RoundedCells.ALL : roundedWholeSums(tolerance);
+            Assumptions narrower = Assumptions.FIRST.withKinksIn(inexact).relatingErrors();
             outcome = outcome.after(tried(tolerance, narrower.after(outcome.confirmed(), outcome.refuted())));
             if (outcome.isInDoubt() && !outcome.refuted().isEmpty()) {
                 outcome = outcome.after(
@@ -192,13 +237,14 @@ final class RangeVerification {
             }
         }
         forks = outcome.forks();
+        wholeSums = outcome.wholeSums();
         return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
     }
 
     /** Whether it would matter if the sums that came out whole were not exact. No site is asked. */
-    private boolean magnifiesWholeSums(double tolerance) {
+    private boolean magnifiesWholeSums(double tolerance) throws InterruptedException, UnfinishedReplay {
         try {
-            Optional<Progress.Finished> _ = replay(withKinkedWholeSums(tolerance));
+            replay(withKinkedWholeSums(tolerance));
             return !forks.isEmpty();
         } catch (LarkspurException failure) {
             LarkspurException _ = ifRounding(failure);
@@ -207,51 +253,53 @@ final class RangeVerification {
     }
 
     /** If a kink that the sites have found reaches no output, its like in a later turn of the same loop still may. */
-    private Outcome tried(double tolerance, Assumptions assumptions) throws InterruptedException {
+    private Outcome tried(double tolerance, Assumptions assumptions) throws InterruptedException, UnfinishedReplay {
         Outcome outcome = triedOnce(tolerance, assumptions);
         return outcome.isInDoubt() || assumptions.refuted().containsAll(outcome.refuted())
                 ? outcome
                 : triedOnce(tolerance, assumptions.after(outcome.confirmed(), outcome.refuted()));
     }
 
-    private Outcome triedOnce(double tolerance, Assumptions assumptions) throws InterruptedException {
+    private Outcome triedOnce(double tolerance, Assumptions assumptions) throws InterruptedException, UnfinishedReplay {
         MeasuredRanges hopeful = measured(tolerance, assumptions, _ -> Finding.CONFIRMED);
         Set<Lineage> confirmed = new HashSet<>(assumptions.confirmed());
         Set<Lineage> refuted = Set.of();
+        MeasuredRanges last = hopeful;
         try {
-            boolean ended = replay(hopeful).isPresent();
-            List<WantedCheck> wanted = ended ? hopeful.wanted() : List.of();
-            Map<Lineage, Reply> replies = ask(wanted);
+            replay(hopeful);
+            List<WantedCheck> wanted = hopeful.wanted();
+            Map<Lineage, Reply> replies = sites().ask(wanted);
             refuted = withFinding(Finding.REFUTED, wanted, replies);
             Set<Lineage> unknown = withFinding(Finding.UNKNOWN, wanted, replies);
             confirmed.addAll(withFinding(Finding.CONFIRMED, wanted, replies));
             confirmed.removeAll(refuted);
             confirmed.removeAll(unknown);
-            MeasuredRanges last = hopeful;
             if (!refuted.isEmpty() || !unknown.isEmpty()) {
-                last = measured(tolerance, assumptions, check -> findingOf(replies.get(check)));
-                ended = replay(last).isPresent();
+                last = measured(tolerance, assumptions, check -> SiteChecks.findingOf(replies.get(check)));
+                replay(last);
             }
             leftAHazardUnchecked |= last.leftAHazardUnchecked();
-            return new Outcome(Optional.empty(), forks, ended, hopeful.wholeSums(), confirmed, refuted);
+            return new Outcome(Optional.empty(), forks, hopeful.wholeSums(), confirmed, refuted);
         } catch (LarkspurException failure) {
-            return new Outcome(
-                    Optional.of(ifRounding(failure)), List.of(), true, hopeful.wholeSums(), confirmed, refuted);
+            LarkspurException decided = ifRounding(failure);
+            LarkspurException reason = last.uncheckedLine().isPresent()
+                    ? uncheckedRecipe(last.uncheckedLine().getAsInt())
+                    : decided;
+            return new Outcome(Optional.of(reason), List.of(), hopeful.wholeSums(), confirmed, refuted);
         }
     }
 
-    /** Asks the sites of all sums that came out whole. One that they cannot be asked of is taken for exact. */
-    private Predicate<Lineage> exactWholeSums(double tolerance) throws InterruptedException {
-        MeasuredRanges trusting =
-                measured(tolerance, Assumptions.FIRST.withKinksIn(_ -> false).relatingErrors(), _ -> Finding.CONFIRMED);
+    /** Asks the sites of all sums that came out whole. */
+    private RoundedCells roundedWholeSums(double tolerance) throws InterruptedException, UnfinishedReplay {
+        MeasuredRanges trusting = measured(
+                tolerance, Assumptions.FIRST.withKinksIn(RoundedCells.NONE).relatingErrors(), _ -> Finding.CONFIRMED);
         try {
-            Optional<Progress.Finished> _ = replay(trusting);
+            replay(trusting);
         } catch (LarkspurException failure) {
             LarkspurException _ = ifRounding(failure);
-            return _ -> false;
+            return RoundedCells.ALL;
         }
-        Set<Lineage> inexact = withFinding(Finding.REFUTED, trusting.wholeSums(), ask(trusting.wholeSums()));
-        return sum -> !inexact.contains(sum);
+        return new WholeSumChecks(sites()).byCell(trusting.wholeSums());
     }
 
     private MeasuredRanges measured(double tolerance, Assumptions assumptions, Function<Lineage, Finding> findings) {
@@ -262,7 +310,7 @@ final class RangeVerification {
     private static Set<Lineage> withFinding(Finding finding, List<WantedCheck> wanted, Map<Lineage, Reply> replies) {
         return wanted.stream()
                 .map(WantedCheck::check)
-                .filter(check -> findingOf(replies.get(check.lineage())) == finding)
+                .filter(check -> SiteChecks.findingOf(replies.get(check.lineage())) == finding)
                 .map(check -> check.fragment().lineage())
                 .collect(Collectors.toSet());
     }
@@ -271,20 +319,22 @@ final class RangeVerification {
         Map<Lineage, Integer> levels = new HashMap<>();
         for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
             ClaimedRanges claims = new ClaimedRanges(history, tolerance, Map.copyOf(levels));
-            Optional<Progress.Finished> result;
+            Progress.Finished result;
             try {
                 result = replay(claims);
+            } catch (UnfinishedReplay _) {
+                return Optional.empty();
             } catch (LarkspurException failure) {
                 LarkspurException _ = ifRounding(failure);
                 return Optional.empty();
             }
-            Optional<Set<Lineage>> refused = result.isPresent() ? refusedAmong(claims) : Optional.empty();
+            Optional<Set<Lineage>> refused = refusedAmong(claims);
             if (refused.isEmpty()) {
                 return Optional.empty();
             }
             Set<Lineage> failed = refused.get();
             if (failed.isEmpty()) {
-                return result.map(finished -> new AccuracyVerdict.Vouched(finished, claims.errors()));
+                return Optional.of(new AccuracyVerdict.Vouched(result, claims.errors()));
             }
             failed.forEach(aggregate -> levels.merge(aggregate, 1, Integer::sum));
             if (Collections.max(levels.values()) > ClaimedRanges.WIDEST_LEVEL) {
@@ -296,11 +346,11 @@ final class RangeVerification {
 
     /** The aggregates whose claims the sites do not confirm. Empty if they could not be asked of one. */
     Optional<Set<Lineage>> refusedAmong(ClaimedRanges claims) throws InterruptedException {
-        Map<Lineage, Reply> replies = ask(claims.wanted());
+        Map<Lineage, Reply> replies = sites().ask(claims.wanted());
         Set<Lineage> failed = new HashSet<>();
         for (WantedCheck one : claims.wanted()) {
             Reply reply = replies.get(one.check().lineage());
-            if (findingOf(reply) == Finding.UNKNOWN) {
+            if (SiteChecks.findingOf(reply) == Finding.UNKNOWN) {
                 return Optional.empty();
             } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
                     && claims.agrees(one.check(), cells))) {
@@ -317,19 +367,21 @@ final class RangeVerification {
         return failure;
     }
 
-    /** Empty if it does not get to the end, since the history is full, or the ranges take it over a run's limits. */
-    private Optional<Progress.Finished> replay(RangeObserver ranges) {
+    private Progress.Finished replay(RangeObserver ranges) throws InterruptedException, UnfinishedReplay {
         Execution execution =
                 start.apply(new Ranged(Optional.of(ranges), ofOwn)).unplanned();
         try {
             while (true) {
                 switch (execution.advance()) {
                     case Progress.Finished finished -> {
-                        return Optional.of(finished);
+                        return finished;
                     }
                     case Progress.Waiting(List<Demand> demands) -> {
                         if (!demands.stream().allMatch(history::settle)) {
-                            return Optional.empty();
+                            throw UnfinishedReplay.strayed(demands.getFirst().line());
+                        }
+                        if (ranges instanceof MeasuredRanges measured) {
+                            MemoryAccount.current().hold(this, history.cells() + measured.cells());
                         }
                     }
                 }
@@ -338,57 +390,11 @@ final class RangeVerification {
             if (failure.code() != ErrorCode.LIMIT_EXCEEDED) {
                 throw failure;
             }
-            return Optional.empty();
+            throw UnfinishedReplay.stoppedBy(failure);
         } finally {
             forks = execution.forks();
             operands = execution.operands();
+            execution.release();
         }
-    }
-
-    /** The reply to each check, by its lineage. One that spans groups of sites has none. */
-    private Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
-        Map<Lineage, Reply> replies = new HashMap<>();
-        for (int from = 0, to = 0; from < wanted.size(); from = to) {
-            long cells = 0;
-            while (to < wanted.size() && to - from < RangeCheck.MOST_IN_A_STEP && cells < MOST_CELLS_IN_A_STEP) {
-                cells += wanted.get(to++).cells();
-            }
-            replies.putAll(askInOneTrip(wanted.subList(from, to)));
-        }
-        return replies;
-    }
-
-    private Map<Lineage, Reply> askInOneTrip(List<WantedCheck> wanted) throws InterruptedException {
-        Map<Lineage, Question> questions = new LinkedHashMap<>();
-        Map<Lineage, List<Lineage>> asked = new HashMap<>();
-        for (WantedCheck one : wanted) {
-            own.asWritten(one.line(), one.check().fragment()).ifPresent(plain -> {
-                List<RangeCheck> checks = new ArrayList<>(
-                        questions.getOrDefault(plain.lineage(), plain).checks());
-                checks.add(one.check().forEachOf(plain.sites().size(), plain.fragment()));
-                questions.put(plain.lineage(), new Question(plain.fragment(), plain.sites(), plain.origin(), checks));
-                asked.computeIfAbsent(plain.lineage(), _ -> new ArrayList<>())
-                        .add(one.check().lineage());
-            });
-        }
-        List<Round.Request> requests = questions.values().stream()
-                .map(question -> new Round.Request(question, Asker.PROBE))
-                .toList();
-        List<Combined> answers = requests.isEmpty() ? List.of() : source.answer(new Round(requests, List::of));
-        Map<Lineage, Reply> replies = new HashMap<>();
-        for (int i = 0; i < answers.size(); i++) {
-            Reply reply = answers.get(i).reply();
-            asked.get(requests.get(i).question().fragment().lineage()).forEach(check -> replies.put(check, reply));
-        }
-        return replies;
-    }
-
-    /** @param reply null if the check was not asked */
-    private static Finding findingOf(Reply reply) {
-        if (reply instanceof Reply.Refused(LarkspurException reason)
-                && reason.code() == Refusal.ROUNDING_DECIDES.code()) {
-            return Finding.REFUTED;
-        }
-        return reply instanceof Reply.Value ? Finding.CONFIRMED : Finding.UNKNOWN;
     }
 }

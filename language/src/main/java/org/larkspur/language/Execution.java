@@ -32,6 +32,9 @@ public interface Execution {
     /** In a run that carries ranges: what its instructions have been given so far. */
     Operands operands();
 
+    /** Gives its memory back to the job. It is of no use after that. */
+    default void release() {}
+
     /** The script's only loop, if it is of that kind. */
     default Optional<SolverLoop> solverLoop() {
         return Optional.empty();

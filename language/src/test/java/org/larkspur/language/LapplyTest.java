@@ -9,6 +9,7 @@ import static org.larkspur.language.SmallConsortium.start;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.language.machine.Script;
 
 class LapplyTest {
     /** Bisects a column's range, and each half again, so every call branches on its own aggregates. */
@@ -78,5 +79,27 @@ class LapplyTest {
     @Test
     void theFunctionMustBeTheScriptsOwn() {
         assertThatThrownBy(() -> start("L = lapply(list(1), \"sqrt\")")).hasMessageContaining("script's functions");
+    }
+
+    @Test
+    void callsThatWaitDrawWriteAndPrintAsThoseThatDoNot() {
+        String script = """
+     f = function(Integer j, Matrix[Double] X, Integer depth) return (Matrix[Double] v) {
+       v = rand(rows = 1, cols = 1)
+       for (i in 1:(1 + j %% 2)) { if (sum(X[, j] ^ i) != 0) v = rbind(v, rand(rows = 1, cols = 1)) }
+       write(j + 10 * depth, "before")
+       if (depth > 0) v = rbind(v, rbind(lapply(seq(1, 2), "f", X + j, depth - 1)))
+       write(j + 10 * depth, "after")
+       print(j + " at " + depth)
+     }
+     X = read($X)
+     write(rbind(rbind(lapply(seq(1, 4), "f", X, 1)), rbind(lapply(seq(1, 4), "f", 2 * X, 0)), rand(rows = 1, cols = 1)), $B)
+     """;
+        var atSites = run(start(script)).result();
+        var pooled = Script.compile(script).runPooled(SmallConsortium.ARGS, SmallConsortium.DATA::get);
+        assertSameOutputs(atSites, pooled);
+        assertThat(atSites.printed()).isEqualTo(pooled.printed());
+        assertThat(atSites.outputs().getFirst().value().values()).containsExactly(4);
+        assertThat(atSites.outputs().getLast().value().values()).doesNotHaveDuplicates();
     }
 }

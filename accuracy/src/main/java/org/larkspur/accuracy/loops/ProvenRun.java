@@ -12,6 +12,7 @@ import org.larkspur.accuracy.proof.HeldOutLoss;
 import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.algebra.Matrix;
@@ -130,7 +131,7 @@ final class ProvenRun {
         List<Demand> wanted = first.run.madeUp();
         LoopSites.finish(
                 planner.start(plan, Rounding.NONE, new EarlyDemands(wanted)), source, LoopSites.MOST_OTHER_ROUNDS);
-        AggregateHistory scores = new AggregateHistory();
+        AggregateHistory scores = new AggregateHistory(AnswerStore.NONE);
         ClaimedRanges claims = ClaimedRanges.ofShare(scores, tolerance / 2);
         Replay replay = new Replay(traced.writesScores() ? Optional.of(claims) : Optional.empty());
         replay.result = LoopSites.finish(

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
@@ -18,10 +19,14 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.language.Demand;
+import org.larkspur.language.Rounding;
 
 /** The aggregates of the script's own run, as it wrote them, and how far the perturbed runs' were from each. */
 public final class AggregateHistory {
-    private static final long MOST_CELLS = 1 << 22;
+    /** Further answers go to the store, unless they are too small to be worth it. */
+    private static final long CELLS_ON_THE_HEAP = 1 << 22;
+
+    private static final int FEWEST_CELLS_STORED = 64;
     private static final int CELLS_OF_AN_ENTRY = 24;
 
     /** Later turns of a loop are not compared, since the runs may be out of step by then. */
@@ -36,6 +41,7 @@ public final class AggregateHistory {
     private static final double FEW_DIGITS = 0x1p-16;
     private static final int MARGIN_OF_ONE_DRAW = 32;
 
+    private final AnswerStore store;
     private final Map<Lineage, Entry> entries = new HashMap<>();
     private final Map<Kind, List<Entry>> turns = new HashMap<>();
     private final Map<Kind, List<Perturbed>> early = new HashMap<>();
@@ -43,6 +49,10 @@ public final class AggregateHistory {
     private long cells;
     private long earlyCells;
     private long balancedCells;
+
+    public AggregateHistory(AnswerStore store) {
+        this.store = store;
+    }
 
     /**
      * A perturbed run's answer. It comes before the script's own if the run has needed a round trip fewer.
@@ -79,6 +89,9 @@ public final class AggregateHistory {
     static final class Entry {
         private Matrix answer;
         private LarkspurException refusal;
+
+        /** Reads an answer that is in the store, and so is not here. No run is compared with such a one. */
+        private Supplier<Matrix> stored;
 
         /** For each cell, the furthest that a run was from it, for errors of their real size. Null if none was compared. */
         private double[] moved;
@@ -152,6 +165,7 @@ public final class AggregateHistory {
 
     /** The listener for the script's own run. What earlier runs left is forgotten. */
     public UnaryOperator<Demand> ofOwnRun() {
+        store.clear();
         entries.clear();
         turns.clear();
         early.clear();
@@ -161,29 +175,53 @@ public final class AggregateHistory {
         cells = 0;
         return demand -> {
             Fragment aggregate = demand.fragment();
-            if (cells > MOST_CELLS) {
-                return demand;
-            }
             long size = (long) aggregate.resultRows() * aggregate.resultCols();
-            Entry entry = new Entry();
-            entries.putIfAbsent(aggregate.lineage(), entry);
+            Entry entry = entries.computeIfAbsent(aggregate.lineage(), _ -> {
+                cells += CELLS_OF_AN_ENTRY;
+                return new Entry();
+            });
             Kind kind = Kind.of(demand.line(), aggregate);
             List<Entry> earlier = turns.computeIfAbsent(kind, _ -> new ArrayList<>());
             boolean compared = earlier.size() < turnsCompared(size);
             if (compared) {
                 earlier.add(entry);
             }
-            cells += CELLS_OF_AN_ENTRY + (compared ? 2 * size : size);
-            return new Heard(demand, (answer, _) -> answered(kind, entry, answer), refusal -> entry.refusal = refusal);
+            return new Heard(
+                    demand, (answer, _) -> answered(kind, entry, answer, compared), refusal -> entry.refusal = refusal);
         };
     }
 
-    private void answered(Kind kind, Entry entry, Matrix answer) {
-        entry.answer = answer;
+    /** An aggregate that is asked for again may come with other last bits. The run gets the first, as its replays will. */
+    private Matrix answered(Kind kind, Entry entry, Matrix answer, boolean compared) {
+        Matrix first = withAnswer(entry).answer;
+        if (first == null) {
+            keep(entry, answer, compared);
+        }
         for (Perturbed one : Objects.requireNonNullElse(early.remove(kind), List.<Perturbed>of())) {
             earlyCells -= one.answer.values().length;
             compare(kind, one);
         }
+        return first == null ? answer : first;
+    }
+
+    private void keep(Entry entry, Matrix answer, boolean compared) {
+        long size = answer.values().length;
+        if (!compared && cells > CELLS_ON_THE_HEAP && size >= FEWEST_CELLS_STORED) {
+            entry.stored = store.put(answer).orElse(null);
+        }
+        if (entry.stored == null) {
+            entry.answer = answer;
+            cells += compared ? 2 * size : size;
+        }
+    }
+
+    private static Entry withAnswer(Entry entry) {
+        if (entry.stored == null) {
+            return entry;
+        }
+        Entry read = new Entry();
+        read.answer = entry.stored.get();
+        return read;
     }
 
     private void compare(Kind kind, Perturbed other) {
@@ -196,7 +234,7 @@ public final class AggregateHistory {
                 entry.balances = other.balances;
                 balancedCells += size;
             }
-        } else if (other.turn < turnsCompared(size) && earlyCells < MOST_CELLS / 4) {
+        } else if (other.turn < turnsCompared(size)) {
             early.computeIfAbsent(kind, _ -> new ArrayList<>()).add(other);
             earlyCells += size;
         }
@@ -204,18 +242,27 @@ public final class AggregateHistory {
 
     /** The values of a large aggregate take more room than comparing its later turns is worth. */
     private static int turnsCompared(long size) {
-        return size * TURNS_COMPARED < MOST_CELLS / 8 ? TURNS_COMPARED : 1;
+        return size * TURNS_COMPARED < CELLS_ON_THE_HEAP / 8 ? TURNS_COMPARED : 1;
     }
 
-    /** @param amplification how many times real rounding errors the run is given */
-    public UnaryOperator<Demand> ofPerturbedRun(double amplification) {
+    /**
+     * @param amplification how many times real rounding errors the run is given
+     * @param rounded the cells to which it gives an error of that rounding even if they come out whole
+     */
+    public UnaryOperator<Demand> ofPerturbedRun(double amplification, Map<Kind, BitSet> rounded, Rounding rounding) {
         Map<Kind, Integer> counts = new HashMap<>();
         return demand -> {
             Kind kind = Kind.of(demand.line(), demand.fragment());
             int turn = counts.merge(kind, 1, Integer::sum) - 1;
             return new Heard(
                     demand,
-                    (answer, balances) -> compare(kind, new Perturbed(turn, answer, balances, amplification)),
+                    (sum, balances) -> {
+                        Matrix answer = rounded.containsKey(kind)
+                                ? WholeSums.disturbed(sum, rounded.get(kind), balances, rounding)
+                                : sum;
+                        compare(kind, new Perturbed(turn, answer, balances, amplification));
+                        return answer;
+                    },
                     _ -> {});
         };
     }
@@ -253,7 +300,7 @@ public final class AggregateHistory {
 
     /** Settles the demand as the script's own run had it settled. Returns false if that is not known. */
     public boolean settle(Demand demand) {
-        Entry entry = entries.get(demand.fragment().lineage());
+        Entry entry = entryOf(demand.fragment());
         if (entry != null && entry.refusal != null) {
             demand.refuse(entry.refusal);
         } else if (entry != null && entry.answer != null) {
@@ -271,16 +318,20 @@ public final class AggregateHistory {
     }
 
     Entry entryOf(Fragment aggregate) {
-        return entries.get(aggregate.lineage());
+        Entry entry = entries.get(aggregate.lineage());
+        return entry == null ? null : withAnswer(entry);
     }
 
     private static final class Heard implements Demand {
         private final Demand demand;
-        private final BiConsumer<Matrix, Optional<Matrix>> answered;
+        private final BiFunction<Matrix, Optional<Matrix>, Matrix> answered;
         private final Consumer<LarkspurException> refused;
         private Optional<Matrix> balances = Optional.empty();
 
-        Heard(Demand demand, BiConsumer<Matrix, Optional<Matrix>> answered, Consumer<LarkspurException> refused) {
+        Heard(
+                Demand demand,
+                BiFunction<Matrix, Optional<Matrix>, Matrix> answered,
+                Consumer<LarkspurException> refused) {
             this.demand = demand;
             this.answered = answered;
             this.refused = refused;
@@ -304,13 +355,12 @@ public final class AggregateHistory {
         @Override
         public void balanced(Matrix sizes) {
             demand.balanced(sizes);
-            balances = Optional.of(sizes).filter(told -> WholeSums.areCheckedByCell(told) && !told.isZero());
+            balances = Optional.of(sizes).filter(told -> !told.isZero());
         }
 
         @Override
         public void supply(Matrix value) {
-            demand.supply(value);
-            answered.accept(value, balances);
+            demand.supply(answered.apply(value, balances));
         }
 
         @Override

@@ -2,13 +2,12 @@ package org.larkspur.accuracy.ranges;
 
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.larkspur.algebra.Lineage;
 
 /**
  * How a replay takes its ranges. The first is cheap and wide. Only if it refuses are they narrowed, at more cost.
  *
- * @param isRounded whether a sum that came out whole is taken for rounded, by its lineage
+ * @param rounded the cells that came out whole and are taken for rounded
  * @param kinksWholeSums whether the range of such a sum is a kink too, since no perturbed run has moved it
  * @param relatesErrors whether samples of the errors go with the ranges
  * @param confirmed the aggregates whose checks the sites have confirmed in an earlier replay
@@ -16,31 +15,31 @@ import org.larkspur.algebra.Lineage;
  * @param allowsSmallKinks whether those are allowed a small kink, which goes on with them
  */
 public record Assumptions(
-        Predicate<Lineage> isRounded,
+        RoundedCells rounded,
         boolean kinksWholeSums,
         boolean relatesErrors,
         Set<Lineage> confirmed,
         Set<Lineage> refuted,
         boolean allowsSmallKinks) {
-    public static final Assumptions FIRST = new Assumptions(_ -> true, false, false, Set.of(), Set.of(), false);
+    public static final Assumptions FIRST = new Assumptions(RoundedCells.ALL, false, false, Set.of(), Set.of(), false);
 
     /** The other whole sums are exact. */
-    public Assumptions withKinksIn(Predicate<Lineage> wholeSums) {
+    public Assumptions withKinksIn(RoundedCells wholeSums) {
         return new Assumptions(wholeSums, true, relatesErrors, confirmed, refuted, allowsSmallKinks);
     }
 
     public Assumptions relatingErrors() {
-        return new Assumptions(isRounded, kinksWholeSums, true, confirmed, refuted, allowsSmallKinks);
+        return new Assumptions(rounded, kinksWholeSums, true, confirmed, refuted, allowsSmallKinks);
     }
 
     public Assumptions allowingSmallKinks() {
-        return new Assumptions(isRounded, kinksWholeSums, relatesErrors, confirmed, refuted, true);
+        return new Assumptions(rounded, kinksWholeSums, relatesErrors, confirmed, refuted, true);
     }
 
     /** The same, with what the sites have said since. */
     public Assumptions after(Set<Lineage> nowConfirmed, Set<Lineage> nowRefuted) {
         Set<Lineage> all = new HashSet<>(refuted);
         all.addAll(nowRefuted);
-        return new Assumptions(isRounded, kinksWholeSums, relatesErrors, nowConfirmed, all, allowsSmallKinks);
+        return new Assumptions(rounded, kinksWholeSums, relatesErrors, nowConfirmed, all, allowsSmallKinks);
     }
 }

@@ -42,6 +42,7 @@ final class BroadcastRanges {
     private long unnamed;
     private boolean forgot;
     private boolean guessed;
+    private boolean missedAfterForgetting;
 
     /** It has no name if two values of its row had these bits. */
     private record SingleCell(List<Double> ends, double name) {}
@@ -95,6 +96,11 @@ final class BroadcastRanges {
     /** Whether some check has ranges that were found by a cell's value, and so may be another cell's. */
     boolean hasGuessed() {
         return guessed;
+    }
+
+    /** Whether some cell may have been taken for exact because there was no room to remember its range. */
+    boolean mayHaveForgotten() {
+        return missedAfterForgetting;
     }
 
     private static Step ranged(Matrix ends, double[] names) {
@@ -162,7 +168,7 @@ final class BroadcastRanges {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private Step endsOf(RowExpr node) {
+    Step endsOf(RowExpr node) {
         return CanonicalText.broadcastOf(node.op())
                 .filter(_ -> node != RowExpr.ONE)
                 .map(value -> Optional.ofNullable(endsOf.get(value.values())).orElseGet(() -> byValue(value.values())))
@@ -176,6 +182,7 @@ final class BroadcastRanges {
                 .toList();
         int rows = known.stream().mapToInt(cell -> cell.ends.size()).max().orElse(0);
         guessed |= rows > 0 || forgot;
+        missedAfterForgetting |= forgot && known.contains(EXACT_CELL);
         Cellwise.Cell end = (row, cell) ->
                 row < known.get(cell).ends.size() ? known.get(cell).ends.get(row) : values[cell];
         return rows == 0

@@ -3,6 +3,8 @@ package org.larkspur.accuracy.ranges;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -55,18 +57,25 @@ enum Hazard {
         int operands = check.fragment().operands().size();
         Hazard ofFilters = check.roots().stream().skip(operands).anyMatch(filter -> rounded[filter]) ? JUMP : NONE;
         return Stream.concat(
-                Stream.of(ofFilters),
-                IntStream.range(0, nodes.size()).mapToObj(at -> ofStep(check, nodes, rounded, at)));
+                Stream.of(ofFilters), IntStream.range(0, nodes.size()).mapToObj(at -> {
+                    List<Integer> inputs = check.steps().get(at).inputs();
+                    return ofStep(
+                            nodes.get(at),
+                            check.steps().get(at),
+                            input -> rounded[inputs.get(input)],
+                            () -> check.steps().get(inputs.getLast()));
+                }));
     }
 
-    private static Hazard ofStep(RangeCheck check, List<RowExpr> nodes, boolean[] rounded, int at) {
-        RangeCheck.Step step = check.steps().get(at);
+    /** @param rounded whether each of the node's inputs is */
+    static Hazard ofStep(
+            RowExpr node, RangeCheck.Step step, IntPredicate rounded, Supplier<RangeCheck.Step> lastInput) {
         if (step.hasKink()) {
             return isWide(step.ends()) ? KINK : CURVE;
-        } else if (step.inputs().stream().noneMatch(input -> rounded[input])) {
+        } else if (IntStream.range(0, node.inputs().size()).noneMatch(rounded)) {
             return NONE;
         }
-        return switch (nodes.get(at).op()) {
+        return switch (node.op()) {
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.NEGATE -> NONE;
             case RowOp.Unary(UnaryOp function) when function == UnaryOp.ABS -> CLAMP;
             case RowOp.Unary(UnaryOp function) when WITHOUT_POLES.contains(function) -> SMOOTH;
@@ -75,17 +84,12 @@ enum Hazard {
             case RowOp.Binary(BinaryOp function) ->
                 switch (function) {
                     case ADD, SUBTRACT, MULTIPLY -> NONE;
-                    case POWER ->
-                        RangeCheck.isSquare(nodes.get(at))
-                                        && !rounded[step.inputs().getLast()]
-                                ? NONE
-                                : CURVE;
-                    case DIVIDE ->
-                        mayBeNoise(check, nodes, rounded, step.inputs().getLast()) ? CURVE : NONE;
+                    case POWER -> RangeCheck.isSquare(node) && !rounded.test(1) ? NONE : CURVE;
+                    case DIVIDE -> mayBeNoise(node.input(1), lastInput.get()) ? CURVE : NONE;
                     case MIN, MAX -> CLAMP;
                     default -> JUMP;
                 };
-            case RowOp.Choose _ -> rounded[step.inputs().getFirst()] ? JUMP : NONE;
+            case RowOp.Choose _ -> rounded.test(0) ? JUMP : NONE;
             case RowOp.Fold(RowFold function) ->
                 switch (function) {
                     case SUM, PRODUCT -> NONE;
@@ -97,14 +101,14 @@ enum Hazard {
     }
 
     /** Or zero, for an exact divisor: it makes a pole of a dividend that is noise. */
-    private static boolean mayBeNoise(RangeCheck check, List<RowExpr> nodes, boolean[] rounded, int divisor) {
-        if (!(nodes.get(divisor).op() instanceof RowOp.Constant(Matrix row))) {
+    private static boolean mayBeNoise(RowExpr divisor, RangeCheck.Step step) {
+        if (!(divisor.op() instanceof RowOp.Constant(Matrix row))) {
             return true;
         }
-        Matrix ends = check.steps().get(divisor).ends();
+        Matrix ends = step.ends();
         return IntStream.range(0, row.cols())
                 .anyMatch(cell -> row.get(0, cell) == 0
-                        || (rounded[divisor] && new Range(ends.get(0, cell), ends.get(1, cell)).isNoise()));
+                        || (step.isRanged() && new Range(ends.get(0, cell), ends.get(1, cell)).isNoise()));
     }
 
     private static boolean isWide(Matrix ends) {

@@ -2,11 +2,14 @@ package org.larkspur.accuracy.ranges;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -36,15 +39,11 @@ public final class MeasuredRanges implements RangeObserver {
     private static final double KINK_OF_A_PART = 0x1p-36;
     private static final int MOST_CELLS_ALLOWED_SINGLY = 4096;
 
-    private static final int MOST_WHOLE_SUMS = 1024;
-
     /** A loop that takes a column at a time has a new aggregate in each turn, and its curves are checked in only so many. */
     private static final int FEW_CHECKS = 16;
 
-    /** Loops may take half, so that they leave room for what follows them. */
-    private static final long MOST_CELLS_OF_CHECKS = 1 << 21;
-
     private static final int CELLS_OF_A_STEP = 16;
+    private static final int CELLS_OF_A_WHOLE_SUM = 64;
 
     private static final String HINT = "Compare with a margin, put a threshold between two possible values, and do not "
             + "divide by, or take the root of, what may be zero. Print a residual that should be zero, and do not write it.";
@@ -54,7 +53,9 @@ public final class MeasuredRanges implements RangeObserver {
         CONFIRMED,
         REFUTED,
         /** They could not be asked, or refused for another reason. */
-        UNKNOWN
+        UNKNOWN,
+        /** The replay only finds out whether it is worth asking. */
+        NOT_YET_ASKED
     }
 
     private final AggregateHistory history;
@@ -64,11 +65,13 @@ public final class MeasuredRanges implements RangeObserver {
     private final Function<Lineage, Finding> findings;
     private final BroadcastRanges broadcasts = new BroadcastRanges();
     private final Map<Lineage, WantedCheck> wanted = new LinkedHashMap<>();
-    private final Map<Lineage, WantedCheck> wholeSums = new LinkedHashMap<>();
+    private final Map<Lineage, WholeSum> wholeSums = new LinkedHashMap<>();
+    private final UncheckedRecipes unchecked = new UncheckedRecipes(broadcasts::endsOf);
     private final Map<AggregateHistory.Kind, Turns> turnsSeen = new HashMap<>();
     private long cellsOfChecks;
     private boolean leftAHazardUnchecked;
     private boolean passedOnAKink;
+    private OptionalInt uncheckedLine = OptionalInt.empty();
 
     /**
      * @param parts gives the sums that are checked in place of an aggregate over several groups of sites
@@ -94,7 +97,17 @@ public final class MeasuredRanges implements RangeObserver {
 
     /** Whether it met a recipe with a jump, a clamp, a pole or an edge that the sites have not checked. */
     public boolean leftAHazardUnchecked() {
-        return leftAHazardUnchecked;
+        return leftAHazardUnchecked || broadcasts.mayHaveForgotten();
+    }
+
+    /** The line of the first aggregate that stands for anything only because no site has checked it. */
+    public OptionalInt uncheckedLine() {
+        return uncheckedLine;
+    }
+
+    /** The memory of the checks that it has gathered, in doubles. */
+    public long cells() {
+        return cellsOfChecks + (long) CELLS_OF_A_WHOLE_SUM * wholeSums.size();
     }
 
     /** Whether the kink of a broadcast value has widened an aggregate beyond what the runs measured. */
@@ -102,8 +115,7 @@ public final class MeasuredRanges implements RangeObserver {
         return passedOnAKink;
     }
 
-    /** The checks that would tell whether the sums that came out whole are exact. */
-    public List<WantedCheck> wholeSums() {
+    public List<WholeSum> wholeSums() {
         return new ArrayList<>(wholeSums.values());
     }
 
@@ -146,9 +158,8 @@ public final class MeasuredRanges implements RangeObserver {
         }
         boolean late = place.restsOnLoop() && turns.nextIsLate();
         boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
-        boolean hasFractions =
-                assumptions.kinksWholeSums() && assumptions.isRounded().test(aggregate.lineage());
-        Matrix allowance = allowance(entry, answer, kinked, hasFractions);
+        BitSet doubts = doubts(aggregate, entry, place);
+        Matrix allowance = allowance(entry, answer, kinked, assumptions.kinksWholeSums() && !doubts.isEmpty());
         Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
         boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
         boolean newNoise = recipe.isPresent() && place.restsOnLoop() && turns.hasNewNoiseIn(recipe.get());
@@ -159,13 +170,18 @@ public final class MeasuredRanges implements RangeObserver {
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
                 ? Hazard.SMOOTH
                 : nearPole || (turns.isFirst() && wanted.size() < FEW_CHECKS) ? Hazard.CURVE : Hazard.CLAMP;
-        if (check.isPresent() && !mayTrust(check.get(), place, mildestChecked)) {
+        boolean trusted = recipe.isEmpty()
+                ? mayLeaveToTheRuns(aggregate, place, late ? Hazard.JUMP : mildestChecked)
+                : check.isEmpty() || mayTrust(check.get(), place, mildestChecked);
+        if (!trusted) {
             passedOnAKink = true;
             return RangedMatrix.anything(answer);
         }
         boolean rounds = !(aggregate instanceof Fragment.Extremes)
-                || check.map(known -> known.rounded()[known.roots().getFirst()]).orElse(false);
-        Optional<Matrix> doubts = late ? Optional.empty() : doubts(aggregate, entry, place);
+                || check.map(known -> known.rounded()[known.roots().getFirst()])
+                        .orElseGet(() ->
+                                recipe.isEmpty() && unchecked.of(aggregate).rounded());
+
         boolean squares = Squares.areSummedBy(aggregate);
         boolean gram = Squares.areOnTheDiagonalOf(aggregate);
         Optional<RangeCheck> onWholeSums = check.filter(this::restsOnUnconfirmedKink);
@@ -177,7 +193,7 @@ public final class MeasuredRanges implements RangeObserver {
             if (Double.isInfinite(radius) && !place.restsOnLoop()) {
                 ranges.both(cell, Range.ANYTHING);
             } else if (Double.isFinite(value)) {
-                boolean doubted = doubts.isPresent() && doubts.get().values()[cell] == 0;
+                boolean doubted = doubts.get(cell);
                 boolean inexact =
                         (rounds && value != Math.rint(value) && !broadcasts.isExactExtreme(aggregate, cell, value))
                                 || doubted;
@@ -207,20 +223,24 @@ public final class MeasuredRanges implements RangeObserver {
         return assumptions.kinksWholeSums()
                 && check.steps().stream().anyMatch(RangeCheck.Step::hasKink)
                 && !Hazard.jumps(check)
-                && findings.apply(check.lineage()) == Finding.UNKNOWN;
+                && EnumSet.of(Finding.UNKNOWN, Finding.NOT_YET_ASKED).contains(findings.apply(check.lineage()));
     }
 
-    /** Zero in each whole cell that is not to be taken for exact. */
-    private Optional<Matrix> doubts(Fragment aggregate, AggregateHistory.Entry entry, Place place) {
-        if (wholeSums.size() == MOST_WHOLE_SUMS || !WholeSums.areInDoubt(aggregate, entry)) {
-            return Optional.empty();
+    /** The whole cells that are not to be taken for exact. */
+    private BitSet doubts(Fragment aggregate, AggregateHistory.Entry entry, Place place) {
+        Optional<WholeSum> sum = WholeSums.inDoubt(aggregate, place.line(), entry);
+        sum.ifPresent(found -> wholeSums.put(aggregate.lineage(), found));
+        return sum.map(assumptions.rounded()::of).orElseGet(BitSet::new);
+    }
+
+    /** Of a recipe that no site has checked. */
+    private boolean mayLeaveToTheRuns(Fragment aggregate, Place place, Hazard mildestChecked) {
+        UncheckedRecipes.Traits traits = unchecked.of(aggregate);
+        leftAHazardUnchecked |= traits.hazard().compareTo(mildestChecked) >= 0 && traits.hazard() != Hazard.SMOOTH;
+        if (traits.needsRanges() && uncheckedLine.isEmpty()) {
+            uncheckedLine = OptionalInt.of(place.line());
         }
-        Matrix allowance = WholeSums.allowance(entry.answer(), entry);
-        Optional<RangeCheck> check = WholeSums.checkOf(aggregate, allowance);
-        check.ifPresent(found -> wholeSums.put(aggregate.lineage(), new WantedCheck(found, place.line())));
-        return check.filter(
-                        found -> assumptions.isRounded().test(found.fragment().lineage()))
-                .map(_ -> allowance);
+        return !traits.needsRanges();
     }
 
     private boolean mayTrust(RangeCheck check, Place place, Hazard mildestChecked) {
@@ -239,27 +259,24 @@ public final class MeasuredRanges implements RangeObserver {
             trusted &= broadcasts
                     .checkOf(part, RangeCheck.Scope.SHARE_OF_KINK, Matrix.scalar(KINK_OF_A_PART))
                     .map(ofPart -> mayTrust(ofPart, place, mildestChecked))
-                    .orElse(true);
+                    .orElseGet(() -> mayLeaveToTheRuns(part, place, mildestChecked));
         }
         Lineage name = check.lineage();
-        int share = place.inLoop() ? 2 : 1;
         WantedCheck one = new WantedCheck(check, place.line());
-        long cells = one.cells() + (long) CELLS_OF_A_STEP * check.steps().size();
-        if (cellsOfChecks + cells <= MOST_CELLS_OF_CHECKS / share && !wanted.containsKey(name)) {
-            wanted.put(name, one);
-            cellsOfChecks += cells;
+        if (wanted.putIfAbsent(name, one) == null) {
+            cellsOfChecks +=
+                    one.cells() + (long) CELLS_OF_A_STEP * check.steps().size();
         }
-        Finding finding = wanted.containsKey(name) ? findings.apply(name) : Finding.UNKNOWN;
-        leftAHazardUnchecked |= finding == Finding.UNKNOWN && ownParts.isEmpty() && hazard != Hazard.SMOOTH;
+        boolean unsuspected = hazard != Hazard.KINK
+                && !assumptions.refuted().contains(check.fragment().lineage());
         return trusted
-                && switch (finding) {
+                && switch (findings.apply(name)) {
                     case CONFIRMED -> true;
                     case REFUTED -> false;
+                    case NOT_YET_ASKED -> unsuspected;
                     case UNKNOWN ->
-                        hazard != Hazard.KINK
-                                && !assumptions
-                                        .refuted()
-                                        .contains(check.fragment().lineage());
+                        unsuspected
+                                && (!ownParts.isEmpty() || mayLeaveToTheRuns(check.fragment(), place, mildestChecked));
                 };
     }
 

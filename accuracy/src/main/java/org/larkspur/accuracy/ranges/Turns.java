@@ -62,14 +62,15 @@ final class Turns {
      */
     boolean hasNewNoiseIn(RangeCheck check) {
         long before = noisyBroadcasts;
-        noisyBroadcasts = check.steps().stream()
-                .filter(step -> step.isRanged() && mayAllBeZero(step.ends()))
-                .count();
+        noisyBroadcasts = check.steps().stream().filter(Turns::isOnlyRounding).count();
         return seen && noisyBroadcasts > before;
     }
 
-    private static boolean mayAllBeZero(Matrix ends) {
-        return IntStream.range(0, ends.cols()).allMatch(cell -> ends.get(0, cell) <= 0 && ends.get(1, cell) >= 0);
+    /** Whether the step broadcasts a rounded value whose cells may all be zero. */
+    static boolean isOnlyRounding(RangeCheck.Step step) {
+        Matrix ends = step.ends();
+        return step.isRanged()
+                && IntStream.range(0, ends.cols()).allMatch(cell -> ends.get(0, cell) <= 0 && ends.get(1, cell) >= 0);
     }
 
     private static boolean areWithin(double distance, double[] now, double[] before) {

@@ -1,7 +1,9 @@
 package org.larkspur.accuracy.ranges;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -13,6 +15,7 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.Range;
+import org.larkspur.language.Rounding;
 
 /**
  * A sum that is whole at every site is moved by no perturbed run. Yet its terms may be stored fractions, such as 0.1 in 400
@@ -24,17 +27,38 @@ final class WholeSums {
 
     private WholeSums() {}
 
-    /** The allowance with which the sites confirm that the doubtful cells are exact. It is zero in those. */
-    static Matrix allowance(Matrix answer, AggregateHistory.Entry entry) {
-        return Cellwise.tabulate(answer.rows(), answer.cols(), (row, col) -> {
-            int cell = row * answer.cols() + col;
-            double value = answer.values()[cell];
-            boolean doubtful = entry.sizeOfTerms(cell) > 0
-                    && value == Math.rint(value)
-                    && RangeCheck.addsExactly(Math.abs(value))
-                    && entry.moved(cell) == 0;
-            return doubtful ? 0 : RangeCheck.ANY_FINITE_WIDTH;
+    /** Empty if no cell is in doubt. A count never is. */
+    static Optional<WholeSum> inDoubt(Fragment aggregate, int line, AggregateHistory.Entry entry) {
+        if (aggregate instanceof Fragment.Extremes) {
+            return Optional.empty();
+        }
+        double[] values = entry.answer().values();
+        BitSet cells = new BitSet();
+        BitSet zeros = new BitSet();
+        for (int cell = 0; cell < values.length; cell++) {
+            if (values[cell] == Math.rint(values[cell])
+                    && entry.sizeOfTerms(cell) > 0
+                    && RangeCheck.addsExactly(Math.abs(values[cell]))
+                    && entry.moved(cell) == 0) {
+                cells.set(cell);
+                zeros.set(cell, values[cell] == 0);
+            }
+        }
+        return cells.isEmpty() || aggregate.operands().stream().allMatch(operand -> isWhole(operand, DEPTH))
+                ? Optional.empty()
+                : Optional.of(new WholeSum(aggregate, line, cells, zeros));
+    }
+
+    /** The sum as it might have been, had these whole cells been rounded at the size of their terms. */
+    static Matrix disturbed(Matrix sum, BitSet cells, Optional<Matrix> balances, Rounding rounding) {
+        double[] values = sum.values().clone();
+        cells.stream().filter(cell -> values[cell] == Math.rint(values[cell])).forEach(cell -> {
+            double size = Math.max(
+                    Math.abs(values[cell]),
+                    balances.map(sizes -> sizes.values()[cell]).orElse(0.0));
+            values[cell] = rounding.disturb(values[cell], Rounding.UNITS_OF_A_SUM * size);
         });
+        return new Matrix(sum.rows(), sum.cols(), values);
     }
 
     /** How far the kinks of a recipe's broadcast values move a row's term. A value with a cell for each column gives its own. */
@@ -50,23 +74,18 @@ final class WholeSums {
                 .orElse(0);
     }
 
-    /** A count is never in doubt. */
-    static boolean areInDoubt(Fragment aggregate, AggregateHistory.Entry entry) {
-        return !(aggregate instanceof Fragment.Extremes)
-                && Arrays.stream(allowance(entry.answer(), entry).values()).anyMatch(cell -> cell == 0)
-                && !aggregate.operands().stream().allMatch(operand -> isWhole(operand, DEPTH));
-    }
-
     /**
-     * The check by which the sites confirm that the cells with no allowance are exact. That of a large table would take a slow
+     * The check by which the sites confirm that some cells are exact. That of a large table would take a slow
      * step for each cell and row, so they confirm instead that the columns which meet in those cells have few bits.
      */
-    static Optional<RangeCheck> checkOf(Fragment aggregate, Matrix allowance) {
+    static Optional<RangeCheck> checkOf(Fragment aggregate, IntPredicate cells) {
         // The errors of broadcast values have been measured.
         BroadcastRanges exact = new BroadcastRanges();
-        int rows = allowance.rows();
-        int cols = allowance.cols();
-        if (areCheckedByCell(allowance)) {
+        int rows = aggregate.resultRows();
+        int cols = aggregate.resultCols();
+        Matrix allowance = Cellwise.tabulate(
+                rows, cols, (row, col) -> cells.test(row * cols + col) ? 0 : RangeCheck.ANY_FINITE_WIDTH);
+        if (areCheckedByCell(rows, cols)) {
             return exact.checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
         }
         double[] ofColumns = new double[rows + cols];
@@ -81,9 +100,26 @@ final class WholeSums {
         return exact.checkOf(sums, RangeCheck.Scope.FULL, Matrix.row(ofColumns));
     }
 
+    /** The check of the block of a large product that holds these cells, if that is small enough to be checked cell by cell. */
+    static Optional<RangeCheck> checkOfBlock(Fragment aggregate, BitSet cells) {
+        int width = aggregate.resultCols();
+        int[] rows = cells.stream().map(cell -> cell / width).distinct().toArray();
+        int[] cols =
+                cells.stream().map(cell -> cell % width).sorted().distinct().toArray();
+        if (!(aggregate instanceof Fragment.Cross cross)
+                || areCheckedByCell(aggregate.resultRows(), width)
+                || !areCheckedByCell(rows.length, cols.length)) {
+            return Optional.empty();
+        }
+        return checkOf(
+                new Fragment.Cross(
+                        cross.cohort(), cross.left().select(rows), cross.right().select(cols)),
+                cell -> cells.get(rows[cell / cols.length] * width + cols[cell % cols.length]));
+    }
+
     /** Only such a check tells a zero whose terms have cancelled from that of two columns which share no row. */
-    static boolean areCheckedByCell(Matrix aggregate) {
-        return aggregate.rows() == 1 || aggregate.cols() == 1 || aggregate.values().length <= MOST_CELLS_OF_A_TABLE;
+    private static boolean areCheckedByCell(int rows, int cols) {
+        return rows == 1 || cols == 1 || rows * cols <= MOST_CELLS_OF_A_TABLE;
     }
 
     private static boolean isWhole(RowExpr value, int depth) {

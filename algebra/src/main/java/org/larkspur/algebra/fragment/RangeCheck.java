@@ -204,7 +204,8 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         };
     }
 
-    private static boolean rounds(RowExpr node) {
+    /** Whether engines may hold different values after this step, though its inputs are exact. */
+    public static boolean rounds(RowExpr node) {
         return switch (node.op()) {
             case RowOp.Unary(UnaryOp function) -> function.isTranscendental();
             case RowOp.Binary(BinaryOp function) -> function == BinaryOp.POWER && !isSquare(node);

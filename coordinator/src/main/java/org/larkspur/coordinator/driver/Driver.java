@@ -125,8 +125,11 @@ public final class Driver implements Engine {
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
     private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance) throws InterruptedException {
         Forcing forcing = plan.forcing();
-        AccuracyVerdict verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log)
-                .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
+        AccuracyVerdict verdict;
+        try (AnswerFile answers = new AnswerFile()) {
+            verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log, answers)
+                    .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
+        }
         return switch (verdict) {
             case AccuracyVerdict.Vouched vouched -> resultOf(vouched, JobResult.Prediction.NONE);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
@@ -138,6 +141,7 @@ public final class Driver implements Engine {
                 yield checked(planner, planner.plan(safer), log, tolerance);
             }
             case AccuracyVerdict.Unstable unstable -> throw unstable.reason();
+            case AccuracyVerdict.Unchecked unchecked -> throw unchecked.reason();
         };
     }
 

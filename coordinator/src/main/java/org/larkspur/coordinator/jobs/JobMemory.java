@@ -13,7 +13,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.language.value.MemoryAccount;
@@ -126,11 +125,7 @@ final class JobMemory {
         public void hold(Object part, long cells) {
             long more = cells * Double.BYTES - parts.getOrDefault(part, 0L);
             if (more > 0 && held + more > mostForOneJob) {
-                throw new LarkspurException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "the job needs more than the %d MiB that the coordinator's heap has for one job"
-                                .formatted(mostForOneJob >> 20),
-                        "Use smaller matrices, or fewer at a time, or ask the operator for a larger heap.");
+                throw MemoryAccount.exhausted(mostForOneJob);
             }
             if (cells > 0) {
                 giveWayIfAsked();

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.testing.KnownIssue;
 
 /** Each second row repeats the one before, with the other sign in the fraction x and the whole number k. */
 class CancelledSumsTest {
@@ -27,7 +26,7 @@ class CancelledSumsTest {
             default -> fraction < 3 ? 0 : fraction;
         };
     }));
-    private final Scripts scripts =
+    final Scripts scripts =
             new Scripts(consortium, "D = read('D'); x = D[, 1]; k = D[, 2]; flag = D[, 3]; unflagged = D[, 4]\n");
 
     @BeforeEach
@@ -72,7 +71,6 @@ class CancelledSumsTest {
     }
 
     @Test
-    @KnownIssue("A3: the sites confirm all the whole cells of an aggregate, or none")
     void aZeroOfWholeNumbersIsExactBesideOneOfFractions() {
         assertThatCode(() -> scripts.assertRight("s = colSums(D); B = 1 + (s[1, 2] == 0)"))
                 .doesNotThrowAnyException();
@@ -86,10 +84,15 @@ class CancelledSumsTest {
     }
 
     @Test
-    @KnownIssue("A1: a zero in a table of over 4,096 cells is taken for exact")
     void norIsAZeroOfFractionsInALargeTable() {
         scripts.assertFails(
                 "wide = matrix(1, 1, 70); A = t(x %*% wide) %*% (flag %*% wide); B = 2 + sign(A[1, 1])",
                 ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void columnsThatShareNoRowHaveAnExactZeroInALargeTable() throws InterruptedException {
+        scripts.assertRight(
+                "W = cbind(flag * abs(x), unflagged, outer(abs(x), t(seq(1.5, 4.9, 0.05)), '<')); A = t(W) %*% W; B = sum(A == 0) + (A[3, 3] == A[3, 4])");
     }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
+import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
@@ -74,7 +75,8 @@ class KeptIterateTest {
                         runs.addAndGet(rounding.isExact() ? 0 : 1);
                         return planner.start(plan, rounding);
                     },
-                    new SiteReplies(sites, new Combine()));
+                    new SiteReplies(sites, new Combine()),
+                    AnswerStore.NONE);
             assertThat(check.run(1e-9, 2)).isInstanceOf(AccuracyVerdict.Vouched.class);
         }
         return runs.get();
@@ -88,7 +90,6 @@ class KeptIterateTest {
     }
 
     @Test
-    @KnownIssue("A2: a loop's result is given its measured range only outside all loops")
     void soIsSuchACapInALaterLoop() {
         withACapAmongThePossibleShares()
                 .assertFails("for (j in 40:41) B = min(1e20 * w[j, ], cap)", ErrorCode.NUMERICALLY_UNSTABLE);
@@ -106,6 +107,14 @@ class KeptIterateTest {
         new Scripts(consortium, SHARE_AT_TURN_16).assertRight(use);
     }
 
+    @Test
+    @KnownIssue("A2: a loop's result is not given its measured range inside a loop around it")
+    void soIsSuchACapInAnOuterLoop() {
+        Scripts capped = withACapAmongThePossibleShares();
+        new Scripts(capped.consortium(), "for (once in 1:1) {\n" + capped.opening())
+                .assertFails("for (j in 40:41) B = min(1e20 * w[j, ], cap) }", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     private Scripts withACapAmongThePossibleShares() {
         String singular = SHARE_AT_TURN_16
                 .replace("u = b", "A = rbind(cbind(A, 0 * b), matrix(0, 1, 41)); b = rbind(b, as.matrix(1e-20))")
@@ -118,7 +127,7 @@ class KeptIterateTest {
                 .mapToDouble(pooled -> pooled.pooled("B = share").get(0, 0))
                 .sorted()
                 .toArray();
-        return new Scripts(consortium, singular + "cap = " + shares[1] + "\n");
+        return new Scripts(new MemoryConsortium().atLenders("X", rows), singular + "cap = " + shares[1] + "\n");
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -80,8 +81,12 @@ final class MemoryConsortium implements Consortium {
     }
 
     MemoryConsortium atPartner(String name, Matrix data) {
+        return at(PARTNER, name, data);
+    }
+
+    MemoryConsortium at(SiteId site, String name, Matrix data) {
         pooled.put(new DatasetName(name), data);
-        hold(PARTNER, name, data, 0, data.rows());
+        hold(site, name, data, 0, data.rows());
         return this;
     }
 
@@ -266,6 +271,17 @@ final class MemoryConsortium implements Consortium {
                     .toArray();
             return new MomentTable(
                     table.leftPivot(), table.rightPivot(), table.cells(), Optional.of(Matrix.row(sizes)));
+        }
+        if (fragment instanceof Fragment.Cross cross) {
+            Matrix sums = ((Cells) partial).values();
+            Fragment ofSizes = new Fragment.Cross(
+                    cross.cohort(), cross.left().map(UnaryOp.ABS), cross.right().map(UnaryOp.ABS));
+            Matrix sizes = ((Cells) PlainEvaluator.evaluate(ofSizes, data)).values();
+            double root = Math.sqrt(data.get(cross.cohort().base()).rows());
+            return new Cells(
+                    sums,
+                    Optional.of(Cellwise.tabulate(
+                            sums.rows(), sums.cols(), (i, j) -> sums.get(i, j) == 0 ? sizes.get(i, j) / root : 0)));
         }
         return fragment instanceof Fragment.Sums(Cohort cohort, RowExpr input)
                 ? new Cells(((Cells) partial).values(), Optional.of(balances(cohort, input, data)))

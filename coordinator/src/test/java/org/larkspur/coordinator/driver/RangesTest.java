@@ -143,7 +143,7 @@ class RangesTest {
         assertThat(scripts.consortium().rangeChecks).isZero();
     }
 
-    private static Scripts on(int seed) {
+    static Scripts on(int seed) {
         Random random = new Random(seed);
         double fee = 1.1037 + seed * 0.371;
         return new Scripts(

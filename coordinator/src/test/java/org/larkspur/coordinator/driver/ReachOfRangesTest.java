@@ -26,7 +26,7 @@ class ReachOfRangesTest {
             }))
             .atPartner("Z", table(2, (_, _) -> 1 + random.nextDouble()))
             .optingIn();
-    private final Scripts scripts = new Scripts(consortium, OPENING);
+    final Scripts scripts = new Scripts(consortium, OPENING);
 
     @ParameterizedTest
     @ValueSource(

@@ -3,6 +3,7 @@ package org.larkspur.language.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.larkspur.language.value.CallPlace;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Value;
 
@@ -19,6 +20,8 @@ final class Coroutine {
     /** Its place among the parent's results. */
     final int place;
 
+    final CallPlace order;
+
     /** Of the {@code lapply} at which it stands. Null where a call has not ended. */
     Value[] results = {};
 
@@ -27,7 +30,8 @@ final class Coroutine {
     /** Null unless it was set aside for want of this value. */
     Lazy<?> awaited;
 
-    Coroutine(List<CallFrame> frames, Coroutine parent, int place) {
+    Coroutine(List<CallFrame> frames, Coroutine parent, int place, CallPlace order) {
+        this.order = order;
         this.frames = new ArrayList<>(frames);
         this.parent = parent;
         this.place = place;

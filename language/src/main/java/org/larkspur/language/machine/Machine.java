@@ -2,7 +2,7 @@ package org.larkspur.language.machine;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -27,6 +27,7 @@ import org.larkspur.language.operator.Span;
 import org.larkspur.language.program.Instruction;
 import org.larkspur.language.program.Program;
 import org.larkspur.language.syntax.Definition;
+import org.larkspur.language.value.CallPlace;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -54,13 +55,13 @@ final class Machine {
     private List<CallFrame> frames;
     private List<Value> stack;
     private final BranchHistory history;
-    private final Map<Instruction[], BitSet> loops;
+    private final Map<Instruction[], LoopPositions> loops;
 
     Machine(Program program, Map<String, Object> args, Graph graph) {
         this.program = program;
         this.args = new Arguments(program.signature(), program.isOfTheLibrary(), args, graph);
         this.graph = graph;
-        resume(new Coroutine(List.of(new CallFrame(program.main())), null, 0));
+        resume(new Coroutine(List.of(new CallFrame(program.main())), null, 0, CallPlace.ofScript()));
         this.history = new BranchHistory(program.branches());
         this.loops = new IdentityHashMap<>();
     }
@@ -70,7 +71,7 @@ final class Machine {
         program = original.program;
         args = original.args;
         graph = original.graph;
-        resume(new Coroutine(original.frames, null, 0));
+        resume(new Coroutine(original.frames, null, 0, original.running.order.copy()));
         frames.replaceAll(CallFrame::copy);
         stack.addAll(original.stack);
         history = new BranchHistory(original.history);
@@ -79,6 +80,11 @@ final class Machine {
 
     boolean hasEnded() {
         return frames.size() == 1 && next() instanceof Instruction.Return;
+    }
+
+    /** Once the script has ended, so that the runs which check it have their room. */
+    void dropVariables() {
+        Arrays.fill(frames.getFirst().slots, null);
     }
 
     Instruction next() {
@@ -94,6 +100,17 @@ final class Machine {
         return lineOf(frames.get(depth));
     }
 
+    /** Shapes that do not fit inside the prelude are the fault of the script's call, whose function the message then names. */
+    LarkspurException located(LarkspurException failure) {
+        return frames.stream()
+                .filter(frame -> lineOf(frame) == LarkspurException.NO_LINE && Errors.isOfShapes(failure))
+                .findFirst()
+                .map(frame -> Errors.script(
+                        "in " + frame.routine.definition().name() + ": " + failure.getMessage(), failure.hint()))
+                .orElse(failure)
+                .at(line());
+    }
+
     private static int lineOf(CallFrame frame) {
         return frame.routine.lines()[frame.position];
     }
@@ -103,7 +120,7 @@ final class Machine {
         CallFrame frame = frames.getLast();
         int following = frame.position + 1;
         switch (frame.instruction()) {
-            case Instruction.Load(int slot) -> stack.add(frame.get(slot));
+            case Instruction.Load(int slot) -> load(frame, slot);
             case Instruction.Apply apply -> apply(apply);
             case Instruction.Push(Value constant) -> stack.add(constant);
             case Instruction.Store(int slot) -> frame.slots[slot] = stack.removeLast();
@@ -120,6 +137,16 @@ final class Machine {
             case Instruction.Branch _ -> throw new IllegalStateException("a branch is taken, not run");
         }
         frame.position = following;
+    }
+
+    private void load(CallFrame frame, int slot) {
+        Value value = frame.get(slot);
+        if (value instanceof Central central
+                && graph.isOfAnEarlierLoop(central.cells())
+                && loopsOf(frame).carriedLoads().get(frame.position)) {
+            central.cells().markAsWarmStart();
+        }
+        stack.add(value);
     }
 
     Central condition() {
@@ -165,6 +192,7 @@ final class Machine {
         if (!isInGroupingFunction()) {
             LevelCodes.requireNoArithmetic(call);
         }
+        graph.effects().at(running.order);
         Value result = Naming.of(call, builtin.body().apply(call));
         if (result instanceof Items list) {
             graph.meter().work(WORK_OF_AN_ITEM * list.values().size());
@@ -238,10 +266,11 @@ final class Machine {
         List<Coroutine> calls = new ArrayList<>();
         for (Value item : itemsOf(operands.getFirst())) {
             operands.set(0, item);
-            calls.add(new Coroutine(frames, running, calls.size()));
+            calls.add(new Coroutine(frames, running, calls.size(), running.order.ofItem(calls.size())));
             calls.getLast().frames.add(frameFor(invoke, operands));
         }
         drop(operands.size());
+        running.order.passLapply();
         running.results = new Value[calls.size()];
         running.openCalls = calls.size();
         if (calls.isEmpty()) {
@@ -346,18 +375,11 @@ final class Machine {
     /** Whether the next instruction is in a loop's test or body, or is called from there. */
     boolean isInLoop() {
         CallFrame frame = frames.getLast();
-        return loops.computeIfAbsent(frame.routine.code(), Machine::loopsOf).get(frame.position)
-                || (frames.size() > 1 && isCalledFromLoop());
+        return loopsOf(frame).inLoop().get(frame.position) || (frames.size() > 1 && isCalledFromLoop());
     }
 
-    private static BitSet loopsOf(Instruction[] code) {
-        BitSet inLoop = new BitSet();
-        for (int at = 0; at < code.length; at++) {
-            if (code[at] instanceof Instruction.Repeat loop) {
-                inLoop.set(loop.target(), at + 1);
-            }
-        }
-        return inLoop;
+    private LoopPositions loopsOf(CallFrame frame) {
+        return loops.computeIfAbsent(frame.routine.code(), LoopPositions::of);
     }
 
     boolean isCalledFromLoop() {

@@ -88,7 +88,8 @@ sealed class Run implements Execution permits RehearsedRun {
             Speculation speculation,
             Limits limits,
             Optional<Trace> rehearsal) {
-        this.graph = new Graph(datasets, rounding, new Meter(limits, this::liveCells), rehearsal);
+        Meter meter = new Meter(rounding.ranges().isPresent() ? limits.forRanges() : limits, this::liveCells);
+        this.graph = new Graph(datasets, rounding, meter, rehearsal);
         this.machine = new Machine(program, Map.copyOf(args), graph);
         this.program = program;
         this.speculation = speculation;
@@ -124,7 +125,10 @@ sealed class Run implements Execution permits RehearsedRun {
                 return sweep.startTrip();
             }
             if (guesses.isEmpty() && machine.hasEnded()) {
-                return graph.finish();
+                Progress.Finished finished = graph.finish();
+                machine.dropVariables();
+                graph.meter().shrink();
+                return finished;
             }
         }
     }
@@ -206,7 +210,7 @@ sealed class Run implements Execution permits RehearsedRun {
         } catch (LarkspurException failure) {
             // Beyond a guess, the instruction just waits. It fails again if the guess turns out right.
             if (guesses.isEmpty() || failure.code() == ErrorCode.CANCELLED) {
-                throw failure.at(machine.line());
+                throw machine.located(failure);
             }
         }
     }
@@ -262,6 +266,11 @@ sealed class Run implements Execution permits RehearsedRun {
     @Override
     public void follow(Map<Fork.Visit, Boolean> given) {
         arms = Map.copyOf(given);
+    }
+
+    @Override
+    public void release() {
+        graph.meter().release();
     }
 
     @Override

@@ -61,7 +61,7 @@ public final class Concatenation {
             if (part.rows() != rows) {
                 throw Errors.script(
                         "%s cannot join a side of %d cells to one of %d".formatted(name, rows, part.rows()),
-                        "Check the shapes with nrow and ncol; a t() may be missing.");
+                        Errors.CHECK_SHAPES);
             }
         }
         long width = Stream.of(parts).mapToLong(Central::cols).sum();

@@ -1,6 +1,8 @@
 package org.larkspur.language.value;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,19 +24,28 @@ public final class Effects {
 
     final SequencedMap<DatasetName, Value> read = new LinkedHashMap<>();
     private final List<Lazy<?>> nodes = new ArrayList<>();
-    private final List<Lazy<String>> printed = new ArrayList<>();
+    private final List<Printed> printed = new ArrayList<>();
     private final List<Written> written = new ArrayList<>();
     private final long mostOutputCells;
     private int settled;
-    private long draws;
+    private CallPlace caller = CallPlace.ofScript();
 
-    private record Written(String name, Central value, int line, long charactersOfNames) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Written(String name, Central value, int line, long charactersOfNames, long[] place) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Printed(Lazy<String> line, long[] place) {}
 
     /** A moment in the run. */
-    public record Mark(int nodes, int printed, int written, int read, long draws) {}
+    public record Mark(int nodes, int printed, int written, int read) {}
 
     Effects(long mostOutputCells) {
         this.mostOutputCells = mostOutputCells;
+    }
+
+    /** Says whose effects follow. */
+    public void at(CallPlace place) {
+        caller = place;
     }
 
     public void print(Text line) {
@@ -42,7 +53,7 @@ public final class Effects {
             throw Errors.limit("the script printed more than " + MAX_LINES + " lines", "Print less often.");
         }
         check(line.characters());
-        printed.add(line.characters());
+        printed.add(new Printed(line.characters(), caller.path()));
     }
 
     public void write(String name, Central value, int line) {
@@ -58,7 +69,7 @@ public final class Effects {
                     "the outputs have %d cells, and a job may write %d".formatted(total, mostOutputCells),
                     "Write less, or split the script.");
         }
-        Written output = new Written(name, value, line, charactersOf(value.labels()));
+        Written output = new Written(name, value, line, charactersOf(value.labels()), caller.path());
         requireRoomForNames(output);
         check(value.cells());
         written.add(output);
@@ -93,11 +104,11 @@ public final class Effects {
 
     /** A seed for a script that gave none. Every run of the script gets the same series. */
     public long nextSeed() {
-        return Long.MIN_VALUE + draws++;
+        return caller.nextSeed();
     }
 
     public Mark mark() {
-        return new Mark(nodes.size(), printed.size(), written.size(), read.size(), draws);
+        return new Mark(nodes.size(), printed.size(), written.size(), read.size());
     }
 
     public void revertTo(Mark mark) {
@@ -108,7 +119,6 @@ public final class Effects {
         while (read.size() > mark.read) {
             read.pollLastEntry();
         }
-        draws = mark.draws;
     }
 
     /** Names the nodes before the mark that may be pending or failed. */
@@ -124,30 +134,40 @@ public final class Effects {
 
     public void visitAll(Consumer<Lazy<?>> visitor) {
         nodes.forEach(visitor);
-        printed.forEach(visitor);
+        printed.forEach(one -> visitor.accept(one.line));
         written.forEach(output -> output.value.visit(visitor));
     }
 
     Central lastWritten(String name) {
-        return written.reversed().stream()
+        return writtenInOrder().reversed().stream()
                 .filter(output -> output.name.equals(name))
                 .findFirst()
                 .orElseThrow()
                 .value;
     }
 
+    private List<Written> writtenInOrder() {
+        return written.stream()
+                .sorted(Comparator.comparing(Written::place, Arrays::compare))
+                .toList();
+    }
+
     /** What is not known, as in a rehearsal, is left out. The last write to a name wins. */
     public Progress.Finished finish() {
         Map<String, Progress.Output> outputs = new LinkedHashMap<>();
-        for (Written output : written) {
+        for (Written output : writtenInOrder()) {
             if (output.value.isKnown()) {
                 Labels labels = output.value.labels();
                 AxisNames names = new AxisNames(new Schema(labels.rows()).names(), new Schema(labels.cols()).names());
                 outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), names, output.line));
             }
         }
-        List<String> lines =
-                printed.stream().filter(Lazy::isKnown).map(Lazy::get).toList();
+        List<String> lines = printed.stream()
+                .sorted(Comparator.comparing(Printed::place, Arrays::compare))
+                .map(Printed::line)
+                .filter(Lazy::isKnown)
+                .map(Lazy::get)
+                .toList();
         if (lines.stream().mapToLong(String::length).sum() > MAX_PRINTED_CHARACTERS) {
             throw Errors.limit(
                     "the script printed more than " + MAX_PRINTED_CHARACTERS + " characters",

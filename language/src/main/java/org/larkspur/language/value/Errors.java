@@ -5,6 +5,8 @@ import org.larkspur.algebra.LarkspurException;
 
 /** The failures that operations share. The machine adds the line. */
 public final class Errors {
+    public static final String CHECK_SHAPES = "Check the shapes with nrow and ncol; a t() may be missing.";
+
     private Errors() {}
 
     public static LarkspurException script(String message, String hint) {
@@ -22,7 +24,11 @@ public final class Errors {
     public static LarkspurException shapes(String operation, Value left, Value right) {
         return script(
                 "%s cannot combine %s with %s".formatted(operation, left.description(), right.description()),
-                "Check the shapes with nrow and ncol; a t() may be missing.");
+                CHECK_SHAPES);
+    }
+
+    public static boolean isOfShapes(LarkspurException failure) {
+        return CHECK_SHAPES.equals(failure.hint());
     }
 
     public static LarkspurException releasesRows(String operation) {

@@ -68,6 +68,11 @@ public final class Lazy<T> {
     /** The instruction that made it, if that was in a loop. */
     Object loopInstruction;
 
+    /** Counts the outermost loops up to the one that made it. */
+    int loop;
+
+    boolean isWarmStart;
+
     /** Only in a run that carries ranges. */
     RangeTracker.Track track;
 
@@ -160,5 +165,10 @@ public final class Lazy<T> {
     void fail(LarkspurException reason) {
         failure = reason.at(line);
         settle(State.FAILED);
+    }
+
+    /** A later loop goes on from this result of an earlier one. Its drift is then measured at the end of the later loop. */
+    public void markAsWarmStart() {
+        isWarmStart = true;
     }
 }

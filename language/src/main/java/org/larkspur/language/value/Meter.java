@@ -31,6 +31,7 @@ public final class Meter {
     private long aggregates;
     private long usesOfAggregates;
     private long allocated;
+    private long held;
 
     public Meter(Limits limits, LongSupplier liveCells) {
         this.limits = limits;
@@ -119,9 +120,16 @@ public final class Meter {
         long live = liveCells.getAsLong();
         requireRoomFor(live);
         // A search of the library makes many small values, and keeps very few of them.
-        int patience = limits.equals(Limits.LIBRARY) ? 32 : 1;
+        int patience = limits.instructions() == Limits.LIBRARY.instructions() ? 32 : 1;
         uncounted = expected + Math.max(patience * LEAST_CELLS_BETWEEN_COUNTS, live / 4);
         hold(live + live / 4 + expected);
+    }
+
+    /** Gives back all but what is still live, once the run has ended. */
+    public void shrink() {
+        if (held > 0) {
+            hold(Math.min(held, liveCells.getAsLong()));
+        }
     }
 
     /** Gives the run's memory back before its job ends. */
@@ -132,6 +140,7 @@ public final class Meter {
     private void hold(long cells) {
         try {
             memory.hold(part, cells);
+            held = cells;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             requireNotCancelled();

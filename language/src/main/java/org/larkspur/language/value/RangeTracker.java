@@ -101,8 +101,8 @@ public final class RangeTracker {
             }
         }
 
-        private RangedMatrix seenBy(Track user) {
-            if (restsOnLoop && !user.inLoop) {
+        private RangedMatrix seenBy(Track user, boolean isWarmStart) {
+            if (restsOnLoop && (!user.inLoop || (loop != user.loop && !isWarmStart))) {
                 afterLoop = afterLoop == null ? loopCut.afterLoop(ranges) : afterLoop;
                 return afterLoop;
             }
@@ -359,7 +359,7 @@ public final class RangeTracker {
 
     private static RangedMatrix rangesOf(Lazy<?> node, Track user) {
         if (node.track != null && node.track.ranges != null) {
-            return node.track.ranges.isExact() ? node.track.ranges : node.track.seenBy(user);
+            return node.track.ranges.isExact() ? node.track.ranges : node.track.seenBy(user, node.isWarmStart);
         }
         return node.value instanceof Matrix value ? RangedMatrix.exact(value) : null;
     }

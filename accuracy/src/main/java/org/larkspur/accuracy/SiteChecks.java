@@ -1,0 +1,68 @@
+package org.larkspur.accuracy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
+import org.larkspur.accuracy.ranges.WantedCheck;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.RangeCheck;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+
+/** Puts checks of one run's aggregates to the sites, in as many round trips as they need. */
+record SiteChecks(PlannedRun run, ReplySource source) {
+    private static final long MOST_CELLS_IN_A_STEP = 1 << 20;
+
+    /** The reply to each check, by its lineage. One that spans groups of sites has none. */
+    Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
+        Map<Lineage, Reply> replies = new HashMap<>();
+        for (int from = 0, to = 0; from < wanted.size(); from = to) {
+            long cells = 0;
+            while (to < wanted.size() && to - from < RangeCheck.MOST_IN_A_STEP && cells < MOST_CELLS_IN_A_STEP) {
+                cells += wanted.get(to++).cells();
+            }
+            replies.putAll(askInOneTrip(wanted.subList(from, to)));
+        }
+        return replies;
+    }
+
+    private Map<Lineage, Reply> askInOneTrip(List<WantedCheck> wanted) throws InterruptedException {
+        Map<Lineage, Question> questions = new LinkedHashMap<>();
+        Map<Lineage, List<Lineage>> asked = new HashMap<>();
+        for (WantedCheck one : wanted) {
+            run.asWritten(one.line(), one.check().fragment()).ifPresent(plain -> {
+                List<RangeCheck> checks = new ArrayList<>(
+                        questions.getOrDefault(plain.lineage(), plain).checks());
+                checks.add(one.check().forEachOf(plain.sites().size(), plain.fragment()));
+                questions.put(plain.lineage(), new Question(plain.fragment(), plain.sites(), plain.origin(), checks));
+                asked.computeIfAbsent(plain.lineage(), _ -> new ArrayList<>())
+                        .add(one.check().lineage());
+            });
+        }
+        List<Round.Request> requests = questions.values().stream()
+                .map(question -> new Round.Request(question, Asker.PROBE))
+                .toList();
+        List<Combined> answers = requests.isEmpty() ? List.of() : source.answer(new Round(requests, List::of));
+        Map<Lineage, Reply> replies = new HashMap<>();
+        for (int i = 0; i < answers.size(); i++) {
+            Reply reply = answers.get(i).reply();
+            asked.get(requests.get(i).question().fragment().lineage()).forEach(check -> replies.put(check, reply));
+        }
+        return replies;
+    }
+
+    /** @param reply null if the check was not asked */
+    static Finding findingOf(Reply reply) {
+        if (reply instanceof Reply.Refused(LarkspurException reason)
+                && reason.code() == Refusal.ROUNDING_DECIDES.code()) {
+            return Finding.REFUTED;
+        }
+        return reply instanceof Reply.Value ? Finding.CONFIRMED : Finding.UNKNOWN;
+    }
+}

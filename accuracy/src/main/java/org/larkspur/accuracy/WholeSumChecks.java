@@ -1,0 +1,77 @@
+package org.larkspur.accuracy;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
+import org.larkspur.accuracy.ranges.RoundedCells;
+import org.larkspur.accuracy.ranges.WantedCheck;
+import org.larkspur.accuracy.ranges.WholeSum;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Reply;
+
+/** Asks the sites which cells that came out whole are exact. A cell counts as rounded until they have confirmed it. */
+record WholeSumChecks(SiteChecks sites) {
+    private static final int MOST_ROUNDS_OF_HALVING = 16;
+
+    /** Takes one round, in which the cells of a sum are confirmed together or not at all. */
+    RoundedCells bySum(List<WholeSum> sums) throws InterruptedException {
+        return unconfirmed(sums, 1);
+    }
+
+    /** The sites do not say which cell is rounded, so cells that they refuse together are halved and asked again. */
+    RoundedCells byCell(List<WholeSum> sums) throws InterruptedException {
+        return unconfirmed(sums, MOST_ROUNDS_OF_HALVING);
+    }
+
+    private RoundedCells unconfirmed(List<WholeSum> sums, int rounds) throws InterruptedException {
+        Map<Lineage, BitSet> rounded = new HashMap<>();
+        List<Search> searches = sums.stream().map(Search::new).toList();
+        searches.forEach(search -> rounded.put(search.sum.aggregate().lineage(), search.unconfirmed));
+        for (int round = 0; round < rounds && !searches.isEmpty(); round++) {
+            Map<Lineage, Reply> replies = sites.ask(searches.stream()
+                    .flatMap(search -> search.next(sites.run()).stream())
+                    .toList());
+            searches.forEach(search -> search.hear(replies));
+            searches =
+                    searches.stream().filter(search -> !search.open.isEmpty()).toList();
+        }
+        rounded.values().removeIf(BitSet::isEmpty);
+        return new RoundedCells.Listed(rounded);
+    }
+
+    private static final class Search {
+        private final WholeSum sum;
+        private final BitSet unconfirmed = new BitSet();
+        private final Deque<BitSet> open = new ArrayDeque<>();
+        private List<WantedCheck> asked = List.of();
+
+        Search(WholeSum sum) {
+            this.sum = sum;
+            unconfirmed.or(sum.cells());
+            open.add(sum.cells());
+        }
+
+        List<WantedCheck> next(PlannedRun run) {
+            asked = sum.checksOf(open.element(), run.sumsOfParts(sum.aggregate()));
+            return asked;
+        }
+
+        void hear(Map<Lineage, Reply> replies) {
+            BitSet cells = open.remove();
+            List<Finding> findings = asked.stream()
+                    .map(one -> SiteChecks.findingOf(replies.get(one.check().lineage())))
+                    .distinct()
+                    .toList();
+            if (findings.equals(List.of(Finding.CONFIRMED))) {
+                unconfirmed.andNot(cells);
+            } else if (asked.size() == 1 && findings.contains(Finding.REFUTED) && cells.cardinality() > 1) {
+                open.addAll(sum.divide(cells));
+            }
+        }
+    }
+}

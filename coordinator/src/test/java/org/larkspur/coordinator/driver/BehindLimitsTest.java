@@ -1,0 +1,144 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.language.value.MemoryAccount;
+
+/** What other suites must refuse is refused in a job that is too long or too large to be checked in the usual way. */
+class BehindLimitsTest {
+    enum Limit {
+        MILLIONS_OF_CELLS("""
+                wide = read('pad') %*% matrix(1, 1, 400)
+                for (turn in 1:27) padding = padding + as.scalar((t(wide) %*% (wide + turn / 29))[1, 1])
+                """),
+        MANY_WHOLE_SUMS("for (turn in 1:1100) padding = padding + sum(max(read('pad'), turn))"),
+        LONG_RECIPES("for (turn in 1:300) { x = x * 2 / 2; p = p * 2 / 2 }"),
+        SITES_REFUSE_CHECKS("");
+
+        private final String lines;
+
+        Limit(String lines) {
+            this.lines = lines;
+        }
+
+        /** One takes seconds to reach, and so is put before only some scripts. */
+        int stride() {
+            return this == MILLIONS_OF_CELLS ? 4 : 1;
+        }
+
+        Scripts before(Scripts scripts) {
+            scripts.consortium().at(new SiteId("padder"), "pad", Matrix.column(1, 2, 3));
+            scripts.consortium().admitsRangeChecks = this != SITES_REFUSE_CHECKS;
+            return new Scripts(
+                    scripts.consortium(),
+                    "p = 0; padding = 0; " + scripts.opening() + lines + "\nif (padding < 0) stop('negative')\n");
+        }
+    }
+
+    static Stream<Arguments> refusedElsewhere() throws NoSuchMethodException {
+        return Stream.of(
+                        scriptsOf(RangesTest.class, "whatRoundingDecidesIsRefused", () -> RangesTest.on(0)),
+                        scriptsOf(
+                                ReachOfRangesTest.class,
+                                "oneParticularRoundingIsRefused",
+                                () -> new ReachOfRangesTest().scripts),
+                        scriptsOf(
+                                CancelledSumsTest.class,
+                                "aZeroOfFractionsIsNotTakenForExact",
+                                BehindLimitsTest::balanced))
+                .flatMap(suite -> suite);
+    }
+
+    private static Scripts balanced() {
+        CancelledSumsTest suite = new CancelledSumsTest();
+        suite.tellSizesAsTheGateDoes();
+        return suite.scripts;
+    }
+
+    private static Stream<Arguments> scriptsOf(Class<?> suite, String test, Supplier<Scripts> data)
+            throws NoSuchMethodException {
+        String[] scripts = suite.getDeclaredMethod(test, String.class)
+                .getAnnotation(ValueSource.class)
+                .strings();
+        return Stream.of(Limit.values())
+                .flatMap(limit -> IntStream.iterate(0, at -> at < scripts.length, at -> at + limit.stride())
+                        .mapToObj(at -> Arguments.of(limit, scripts[at], Named.of(suite.getSimpleName(), data))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("refusedElsewhere")
+    void isStillRefused(Limit limit, String script, Supplier<Scripts> data) {
+        limit.before(data.get()).assertFails(script + " # " + limit, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anHonestFitGoesOn(Limit limit) throws InterruptedException {
+        limit.before(new ReachOfRangesTest().scripts).assertRight("""
+                D = cbind(x, p); y = sin(9 * X[, 2]) < X[, 1]; w = matrix(0, 2, 1)
+                for (i in 1:8) {
+                  q = 1 / (1 + exp(-D %*% w))
+                  w = w - solve(t(D) %*% (D * (q * (1 - q))), t(D) %*% (q - y))
+                }
+                B = rbind(w, mean((D %*% w > 0) == y), mean(round(x) > mean(round(x))))
+                """);
+    }
+
+    @Test
+    void aWholeSumOfFractionsIsDoubtedInALateTurn() {
+        balanced()
+                .assertFails(
+                        "m = 1; for (i in 1:9) { m = mean(atan(m + flag)); s = sum(ifelse(flag < m + 5, x + (i < 9) / 7, 0)); print(s) }; B = 2 + sign(s)",
+                        ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** As the room grows, it ends in the script's own run, in a perturbed run, in the replay with ranges, and at last in none. */
+    @Test
+    void theJobsMemoryLimitIsNeitherInstabilityNorAPass() {
+        String large =
+                "A = matrix(mean(p), 600, 600) + seq(1, 600); if (sum(A) > 0) A = A * sum(exp(x)); if (max(A) < 0) stop('no'); ";
+        Set<String> ofStable = new TreeSet<>();
+        Set<String> ofTied = new TreeSet<>();
+        for (long bytes = 1 << 20; bytes < 1 << 28; bytes *= 2) {
+            ofStable.add(outcomeWithin(bytes, large + "B = sum(A)"));
+            ofTied.add(outcomeWithin(bytes, large + "B = sum(A) * (2 + (sum(tiny) == nrow(X) / 2))"));
+        }
+        assertThat(ofStable).containsExactly("COMPLETED", "LIMIT_EXCEEDED");
+        assertThat(ofTied).containsExactly("LIMIT_EXCEEDED", "NUMERICALLY_UNSTABLE");
+    }
+
+    private static String outcomeWithin(long bytes, String script) {
+        Map<Object, Long> parts = new IdentityHashMap<>();
+        MemoryAccount account = (part, cells) -> {
+            long more = cells - parts.getOrDefault(part, 0L);
+            if (more > 0 && Double.BYTES * parts.values().stream().reduce(more, Long::sum) > bytes) {
+                throw MemoryAccount.exhausted(bytes);
+            }
+            parts.put(part, cells);
+        };
+        LarkspurException failure = catchThrowableOfType(
+                LarkspurException.class,
+                () -> ScopedValue.where(MemoryAccount.OF_JOB, account)
+                        .call(() -> new ReachOfRangesTest().scripts.run(script)));
+        return failure == null ? "COMPLETED" : failure.code().name();
+    }
+}

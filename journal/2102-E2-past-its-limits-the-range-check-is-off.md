@@ -1,0 +1,32 @@
+# E2: past its limits the range check was off, and the job completed
+
+**Found by** an independent model-run test of long fits. The limits were documented, but no wrong answer had been shown.
+
+**How it showed.** After 26 Hessians of 400 columns, `sum(fee >= mean(fee))` of a flat fee was 3,000 where NumPy has 0. After 1,024 whole sums, a branch on a balanced ledger was answered. Alone, both are refused.
+
+**Cause.** A replay that ended early gave an empty result, which its caller took for "no objection". Other limits ended alike.
+
+**Fix.** Most limits were taken out. What is left has a type: `UnfinishedReplay` is a checked exception, and becomes `AccuracyVerdict.Unchecked`, which holds no result.
+
+| Before | Now |
+|---|---|
+| The history stopped at 4 million cells | Further aggregates go to a temporary file, or count as the job's memory if that disk is nearly full |
+| The replay had a run's limits on memory and work, though ranges take several times as much | It has only the job's limit on memory. If it meets that, the job fails with `LIMIT_EXCEEDED`. Runs and replays that have ended give their memory back |
+| An aggregate that was asked twice could come with other bits, and send the replay astray | The run gets the first answer both times |
+| Whole sums after the 1,024th, or after a loop's fourth turn, were exact | All are in doubt. Their checks are made only when they are to be asked |
+| A whole sum that the sites could not be asked of was exact | It is rounded. Of a product across sites, each side's columns are asked |
+| Checks stopped at 2 million cells, loops' results at 65,536, and early answers of perturbed runs at a million | They count as the job's memory |
+| A recipe of over 1,024 steps was trusted, without even the thorough check that the manual promised | See below |
+| The ranges of cells cut from a row were forgotten after 16,384 | The thorough check follows |
+
+**A recipe that no site checks** (too long, or refused, as by an older approval) cannot be checked in pieces without sites that keep ranges for their rows. Failing all such jobs would refuse every long boosting loop. So the thorough check stands in, with two changes. Its amplified pair also moves each whole sum that is not confirmed. And `UncheckedRecipes` makes an aggregate stand for anything where no run can stand in: a test for equality of a rounded value, a test of or a division by pure rounding, or a kink.
+
+This is a weaker check than the sites', and not a refusal. A pole, or a narrow window, at a difference that cancels only in the rows can still be missed there.
+
+**Tried.** At first only values that are pure rounding at the centre were barred from equality. Eleven scripts such as `fee - mean(fee) == 2 ^ -50` got through. Asking the sites again in place of keeping the history was not built: their last bits vary, and the replay finds aggregates by those bits.
+
+**What remains.** `SwingingCells` still watches only the first 65,536 cells.
+
+**Cost.** A long job is now replayed to its end, and the sites check all the turns that need it. A job whose values fit the heap three times, but not with their ranges, now fails by name. FIGURES
+
+**Test.** `BehindLimitsTest` puts the 40 scripts that three suites must refuse behind many whole sums, long recipes and sites that refuse checks, and every fourth behind 4 million cells. Of those 131 jobs 58 completed before, and none does now. An honest fit completes behind each limit.
