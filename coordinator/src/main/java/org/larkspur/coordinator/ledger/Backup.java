@@ -2,11 +2,14 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +39,7 @@ public final class Backup {
     }
 
     private final Path source;
+    private final LedgerFolder sourceFolder;
     private final ResultFiles sourceFiles;
     private final List<JobId> damaged = new ArrayList<>();
     private long jobs;
@@ -46,6 +50,7 @@ public final class Backup {
             throw new IOException(parentOfFiles + " holds no ledger's database");
         }
         source = database;
+        sourceFolder = new LedgerFolder(parentOfFiles);
         sourceFiles = new ResultFiles(parentOfFiles);
     }
 
@@ -66,7 +71,7 @@ public final class Backup {
             backup.awaitEntry(lastPromised(config));
         }
         Path draft = target.resolveSibling(target.getFileName() + ".unfinished-" + UUID.randomUUID());
-        try {
+        try (Closeable _ = SweepLock.in(config.stateDir()).holdForBackup()) {
             PrivateFolder.forOwner(draft);
             Summary summary = backup.copyTo(draft.resolve(LedgerDatabase.FILE), draft);
             Durable.move(draft, target);
@@ -93,7 +98,14 @@ public final class Backup {
                 Closeable _ = () -> FileUtils.deleteFully(draft.root())) {
             FileUtils.deleteFully(draft.root());
             Durable.createFolder(draft.snapshot());
+            if (config.isAlone()) {
+                Durable.createFolder(draft.spare());
+            }
             Summary summary = backup.copyTo(draft.database(), draft.root());
+            HistoryLoss.record(draft.database());
+            if (config.isAlone()) {
+                Durable.copy(draft.database(), draft.spareDatabase());
+            }
             long term = Math.max(
                     LedgerDatabase.lastEntryIn(draft.database()).getTerm(),
                     markOf(config).map(Position::raftTerm).orElse(0L));
@@ -105,7 +117,9 @@ public final class Backup {
             }
             Durable.move(draft.root(), ledger.root());
             for (Path mark : LedgerFolder.list(config.markDir(), "")) {
-                if (mark.endsWith(HighWaterMark.FILE) || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
+                if (mark.endsWith(HighWaterMark.FILE)
+                        || mark.endsWith(StoredMembers.RECORD)
+                        || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
                     Files.delete(mark);
                     Durable.sync(config.markDir());
                 }
@@ -114,22 +128,41 @@ public final class Backup {
         }
     }
 
-    /** An acknowledged entry is under the marks of a majority, and so under one of any majority's. */
+    /**
+     * An acknowledged entry is under the marks of a majority, and so under one of any majority's. Only a coordinator that
+     * runs, and knows that its mark is neither lost nor old, counts towards that majority.
+     */
     private static TermIndex lastPromised(LedgerConfig config) throws IOException {
-        List<Position> marks = new ArrayList<>(markOf(config).stream().toList());
-        for (Map.Entry<String, InetSocketAddress> peer : config.peers().entrySet()) {
-            try (PeerClient client = new PeerClient(
-                    peer.getKey(), peer.getValue(), config.credentials().sslContext(), new ProtocolVersion())) {
-                marks.add(PeerReport.decode(client.call(PeerCall.REPORT, new byte[0]))
-                        .position());
+        List<Position> marks = config.isAlone() ? markOf(config).stream().toList() : askForPromises(config);
+        if (2 * marks.size() <= config.members().size()) {
+            throw new MayBeBehind(
+                    "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
+        }
+        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+    }
+
+    private static List<Position> askForPromises(LedgerConfig config) {
+        Map<String, InetSocketAddress> members = new HashMap<>(config.peers());
+        members.put(
+                config.name(),
+                config.address().getAddress().isAnyLocalAddress()
+                        ? new InetSocketAddress(
+                                InetAddress.getLoopbackAddress(),
+                                config.address().getPort())
+                        : config.address());
+        List<Position> promises = new ArrayList<>();
+        members.forEach((name, address) -> {
+            try (PeerClient client =
+                    new PeerClient(name, address, config.credentials().sslContext(), new ProtocolVersion())) {
+                byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
+                if (answer.length > 0) {
+                    promises.add(Position.read(ByteBuffer.wrap(answer)));
+                }
             } catch (IOException _) {
                 // The others may be enough.
             }
-        }
-        if (2 * marks.size() <= config.members().size()) {
-            throw new MayBeBehind("too few coordinators answer to tell whether this ledger is up to date");
-        }
-        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+        });
+        return promises;
     }
 
     private static Optional<Position> markOf(LedgerConfig config) throws IOException {
@@ -154,10 +187,11 @@ public final class Backup {
     /** The rows stay exactly as one entry left them, so that a leader's log can carry on from the copy. */
     private Summary copyTo(Path database, Path parentOfFiles) throws IOException, InterruptedException {
         LedgerDatabase.copy(source, database, () -> true);
+        PieceSources.mendFromSpare(database, sourceFolder.spareDatabase());
         ResultFiles files = new ResultFiles(parentOfFiles);
         try (JobTable copy = new JobTable(database)) {
             copy.forEach((row, contents) -> {
-                if (!copyPieces(row, contents, files) && isStillHeld(row)) {
+                if (!copyPieces(row, contents, files)) {
                     damaged.add(row.job().id());
                 }
                 jobs++;
@@ -186,7 +220,7 @@ public final class Backup {
     private boolean copyFile(Piece piece, ResultFiles files) throws IOException {
         byte[] content;
         try {
-            content = sourceFiles.read(piece);
+            content = read(piece);
         } catch (IOException goneOrDamaged) {
             return false;
         }
@@ -194,14 +228,12 @@ public final class Backup {
         return true;
     }
 
-    /** A file is rightly gone if its job has expired since the rows were copied, or its attempt has been superseded. */
-    private boolean isStillHeld(JobRow row) throws IOException {
-        try (Database live = Database.toRead(source)) {
-            return live.list(
-                            "SELECT json, hash FROM jobs WHERE id = ?",
-                            found -> Hashed.read(found).as(JobRow.class),
-                            row.job().id().name())
-                    .contains(row);
+    /** The job may have expired since its row was copied. */
+    private byte[] read(Piece piece) throws IOException {
+        try {
+            return sourceFiles.read(piece);
+        } catch (IOException goneOrDamaged) {
+            return new ResultFiles(sourceFolder.expired()).read(piece);
         }
     }
 }

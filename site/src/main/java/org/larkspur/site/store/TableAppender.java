@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,7 +31,7 @@ record TableAppender(
     private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
 
     /** @return for each dataset in the folder, its table with the folder's rows */
-    List<Part> append(Path folder, Publication served) throws IOException {
+    List<Part> append(Path folder, Publication served, RepeatedRows repeats, AppendedFiles earlier) throws IOException {
         Map<DatasetName, Path> files = SourceFiles.in(folder);
         for (Map.Entry<DatasetName, Path> file : files.entrySet()) {
             if (served.part(file.getKey()).isEmpty()) {
@@ -55,41 +56,22 @@ record TableAppender(
         }
         List<Part> parts = new ArrayList<>();
         for (Addition addition : additions) {
-            if (addition.isAmbiguousAmong(additions)) {
-                DatasetName dataset = addition.served().dataset();
+            boolean keyed = addition.old().hasKeys();
+            DatasetName dataset = addition.served().dataset();
+            boolean repeated = !keyed && (earlier.note(addition.added(), files.get(dataset)) || addition.seen());
+            if (repeated && repeats == RepeatedRows.REFUSE) {
                 throw new ImportException(
-                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. To add them once more, put them in one folder with the new rows of a dataset that they line up with, or %s"
-                                        .formatted(dataset, WHOLE))
+                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. If they are new rows with the same values, append the folder again with %s"
+                                        .formatted(dataset, RepeatedRows.FLAG))
                         .in(files.get(dataset));
             }
-            parts.add(addition.isRepeatedAmong(additions) ? addition.served() : append(addition));
+            parts.add(addition.seen() && keyed ? addition.served() : append(addition));
         }
         return parts;
     }
 
     /** @param seen whether the dataset has had these very rows added before */
-    private record Addition(Part served, Part added, SegmentedTable old, SegmentedTable fresh, boolean seen) {
-        /**
-         * Datasets without keys are joined by position, and two months may have the same labels. So rows that were seen are new
-         * after all, if only with them the dataset is as long as another that comes with as many.
-         */
-        boolean isRepeatedAmong(List<Addition> folder) {
-            return seen && (old.hasKeys() || folder.stream().noneMatch(this::lagsBehind));
-        }
-
-        /** Rows without keys that were seen are surely old only if another dataset in the folder is catching up with them. */
-        boolean isAmbiguousAmong(List<Addition> folder) {
-            return !old.hasKeys()
-                    && isRepeatedAmong(folder)
-                    && folder.stream().noneMatch(other -> !other.old.hasKeys() && other.lagsBehind(this));
-        }
-
-        private boolean lagsBehind(Addition other) {
-            return !other.old.hasKeys()
-                    && other.fresh.rows() == fresh.rows()
-                    && other.old.rows() == old.rows() + (other.seen ? fresh.rows() : 0);
-        }
-    }
+    private record Addition(Part served, Part added, SegmentedTable old, SegmentedTable fresh, boolean seen) {}
 
     private Addition checked(Part served, Part added) throws IOException {
         SegmentedTable old = directory.table(served.table());
@@ -204,7 +186,8 @@ record TableAppender(
 
     /** Rows without keys may well repeat others. They may be a repeated append only if the dataset once grew by exactly them. */
     private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
-        Set<Long> lengths = restorer.rememberedSizes(dataset);
+        Set<Long> lengths = new HashSet<>(restorer.rememberedSizes(dataset));
+        lengths.add(0L);
         for (long length : lengths) {
             if (lengths.contains(length + fresh.rows())
                     && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()))) {
