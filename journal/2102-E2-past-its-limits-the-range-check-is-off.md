@@ -27,6 +27,6 @@ This is a weaker check than the sites', and not a refusal. A pole, or a narrow w
 
 **What remains.** `SwingingCells` still watches only the first 65,536 cells.
 
-**Cost.** A long job is now replayed to its end, and the sites check all the turns that need it. A job whose values fit the heap three times, but not with their ranges, now fails by name. FIGURES
+**Cost.** A long job is now replayed to its end, and the sites check all the turns that need it. A job whose values fit the heap three times, but not with their ranges, now fails by name.
 
 **Test.** `BehindLimitsTest` puts the 40 scripts that three suites must refuse behind many whole sums, long recipes and sites that refuse checks, and every fourth behind 4 million cells. Of those 131 jobs 58 completed before, and none does now. An honest fit completes behind each limit.

@@ -377,8 +377,11 @@ final class RangeVerification {
                         return finished;
                     }
                     case Progress.Waiting(List<Demand> demands) -> {
-                        if (!demands.stream().allMatch(history::settle)) {
-                            throw UnfinishedReplay.strayed(demands.getFirst().line());
+                        // It may run further ahead than the script did, and ask for a value that is then never used.
+                        for (Demand demand : demands) {
+                            if (!history.settle(demand)) {
+                                demand.refuse(UnfinishedReplay.unknownAggregate(demand.line()));
+                            }
                         }
                         if (ranges instanceof MeasuredRanges measured) {
                             MemoryAccount.current().hold(this, history.cells() + measured.cells());
@@ -387,10 +390,7 @@ final class RangeVerification {
                 }
             }
         } catch (LarkspurException failure) {
-            if (failure.code() != ErrorCode.LIMIT_EXCEEDED) {
-                throw failure;
-            }
-            throw UnfinishedReplay.stoppedBy(failure);
+            throw UnfinishedReplay.after(failure).orElseThrow(() -> failure);
         } finally {
             forks = execution.forks();
             operands = execution.operands();

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,11 +18,23 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.AccuracyCheck;
+import org.larkspur.accuracy.AccuracyVerdict;
+import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.language.Rounding;
+import org.larkspur.language.machine.Script;
 import org.larkspur.language.value.MemoryAccount;
+import org.larkspur.planner.Forcing;
+import org.larkspur.planner.PlannedRun;
+import org.larkspur.planner.Planner;
 
 /** What other suites must refuse is refused in a job that is too long or too large to be checked in the usual way. */
 class BehindLimitsTest {
@@ -140,5 +153,22 @@ class BehindLimitsTest {
                 () -> ScopedValue.where(MemoryAccount.OF_JOB, account)
                         .call(() -> new ReachOfRangesTest().scripts.run(script)));
         return failure == null ? "COMPLETED" : failure.code().name();
+    }
+
+    /** As if the replay's arithmetic gave other last bits than the script's own run had. */
+    @Test
+    void aReplayThatNeedsAnotherAggregateVouchesForNothing() throws InterruptedException {
+        Scripts scripts = new ReachOfRangesTest().scripts;
+        MemoryConsortium consortium = scripts.consortium();
+        Function<Rounding, PlannedRun> start = rounding -> {
+            Submission job =
+                    scripts.submission(rounding.ranges().isPresent() ? "B = sum(p ^ 0.3)" : "B = sum(p ^ 0.2)");
+            Planner planner = new Planner(Script.compile(job.script()), job.args(), consortium.catalog(), consortium);
+            return planner.start(planner.plan(Forcing.parse(Map.of())), rounding);
+        };
+        try (Federation sites = consortium.open(new AttemptId(new JobId("job"), 1), scripts.submission(""), Set.of())) {
+            assertThat(new AccuracyCheck(start, new SiteReplies(sites, new Combine()), AnswerStore.NONE).run(1e-9, 2))
+                    .isInstanceOf(AccuracyVerdict.Unchecked.class);
+        }
     }
 }
