@@ -36,7 +36,7 @@ final class HttpsListener {
         http.setHeaderCacheSize(0);
         // Clients that dial an address send no server name.
         http.addCustomizer(new SecureRequestCustomizer(false));
-        ServerConnector connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
+        ServerConnector connector = new ClosingConnector(jetty, tls, new HttpConnectionFactory(http));
         connector.setHost(config.address().getHostString());
         connector.setPort(config.address().getPort());
         connector.setAcceptQueueSize(BACKLOG);

@@ -44,7 +44,7 @@ class StoppingTest {
                 answers.acquire(CALLERS * CALLERS);
                 node.stop();
                 for (Future<?> caller : calling) {
-                    caller.cancel(true);
+                    caller.get();
                 }
                 node.start();
             }

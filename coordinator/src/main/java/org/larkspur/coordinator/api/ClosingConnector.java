@@ -1,0 +1,50 @@
+package org.larkspur.coordinator.api;
+
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.IO;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** Closes every accepted socket when it stops. Jetty misses those on their way to a selector, whose callers would wait for ever. */
+final class ClosingConnector extends ServerConnector {
+    private static final int FEWEST_WORTH_A_SWEEP = 256;
+
+    private final List<Socket> accepted = new ArrayList<>();
+    private int openAtLastSweep;
+    private boolean hasStopped;
+
+    ClosingConnector(Server jetty, SslContextFactory.Server tls, ConnectionFactory http) {
+        super(jetty, tls, http);
+    }
+
+    @Override
+    protected void configure(Socket socket) {
+        super.configure(socket);
+        synchronized (accepted) {
+            if (accepted.size() > FEWEST_WORTH_A_SWEEP + 2 * openAtLastSweep) {
+                accepted.removeIf(Socket::isClosed);
+                openAtLastSweep = accepted.size();
+            }
+            accepted.add(socket);
+            if (hasStopped) {
+                IO.close(socket);
+            }
+        }
+    }
+
+    @Override
+    protected void doStop() throws Exception {
+        try {
+            super.doStop();
+        } finally {
+            synchronized (accepted) {
+                hasStopped = true;
+                accepted.forEach(IO::close);
+            }
+        }
+    }
+}
