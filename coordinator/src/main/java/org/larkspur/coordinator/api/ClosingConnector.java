@@ -3,6 +3,7 @@ package org.larkspur.coordinator.api;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -11,6 +12,10 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Closes every accepted socket when it stops. Jetty misses those on their way to a selector, whose callers would wait for ever. */
 final class ClosingConnector extends ServerConnector {
+    /** A selector accepts instead. A stop interrupts such a thread, and the JDK then loses a socket that it has just accepted. */
+    private static final int ACCEPTOR_THREADS = 0;
+
+    private static final int USUAL_SELECTORS = -1;
     private static final int FEWEST_WORTH_A_SWEEP = 256;
 
     private final List<Socket> accepted = new ArrayList<>();
@@ -18,7 +23,7 @@ final class ClosingConnector extends ServerConnector {
     private boolean hasStopped;
 
     ClosingConnector(Server jetty, SslContextFactory.Server tls, ConnectionFactory http) {
-        super(jetty, tls, http);
+        super(jetty, ACCEPTOR_THREADS, USUAL_SELECTORS, AbstractConnectionFactory.getFactories(tls, http));
     }
 
     @Override
