@@ -693,3 +693,75 @@ The letter of an id is its kind: lost data (L), wrong answers (W), rounding (R),
 | [1931](1931-flags-that-did-not-help.md) | Flags that did not help, and what the burst still pays |
 | [1932](1932-the-last-burst-and-promise-check.md) | The burst and the promises, with the last fixes |
 | [1945](1945-an-approval-misses-a-weighted-loss.md) | An approval misses the path of a weighted loss |
+
+## Absence, unchecked answers, guesses and guards
+
+One entry for each bug, under its id.
+
+| Entry | Bug |
+|---|---|
+| [2001](2001-G1-a-restored-ledger-leaves-out-a-lender.md) | G1: after a restore or accept-loss, jobs completed without a lender |
+| [2002](2002-G2-an-old-mark-disk-drops-publications.md) | G2: a site with an old mark disk forgot confirmed publications, and deleted their last copy |
+| [2003](2003-G3-a-backup-without-acknowledged-results.md) | G3: `backup` exited 0 without acknowledged results |
+| [2004](2004-G4-a-restored-machine-outvotes-results.md) | G4: a restored machine outvoted completed jobs, and the sound coordinator stayed stuck |
+| [2005](2005-G5-an-edited-list-of-coordinators.md) | G5: an edited list of coordinators was accepted once the log had been cut |
+| [2006](2006-G6-one-database-deletes-both-copies.md) | G6: one damaged database made a lone coordinator deny jobs and delete both copies of their results |
+| [2007](2007-G7-salvage-drops-the-newest-results.md) | G7: a salvage dropped the newest results |
+| [2008](2008-G8-a-sound-spare-is-overwritten.md) | G8: a sound spare was overwritten with a damaged copy |
+| [2009](2009-G9-a-damaged-key-passes-restore.md) | G9: a flipped bit in a backup passed `restore`, and later condemned all three ledgers |
+| [2010](2010-G10-one-copy-after-a-restore.md) | G10: a restored or upgraded lone coordinator served with one copy of its large results |
+| [2011](2011-G11-one-retention-deletes-results.md) | G11: one coordinator's lower retention deleted everybody's results |
+| [2012](2012-G12-old-settings-or-an-unconfirmed-dataset-leave-out-a-lender.md) | G12: old settings, or a publication that was not confirmed, left a lender out of jobs |
+| [2013](2013-G13-a-site-begun-anew-serves-its-old-export.md) | G13: a site that began anew served an export with half its rows |
+| [2014](2014-G14-a-coordinator-without-its-disks-begins-anew.md) | G14: a coordinator without its disks began a new ledger |
+| [2015](2015-G15-a-lost-list-drops-the-format.md) | G15: with its list of versions lost, a running site imported without the dataset's format |
+| [2016](2016-G16-a-list-without-most-jobs.md) | G16: a flipped bit dropped most of an analyst's jobs from the list |
+| [2017](2017-G17-a-restored-job-reuses-its-stamps.md) | G17: a restored job used its stamps again |
+| [2018](2018-G18-an-old-log-segment-stayed-in-one-copy.md) | G18: An old segment of the boundary log that was deleted from one copy was not restored |
+| [2060](2060-N9-a-failed-checkpoint-counts-as-durable.md) | N9: a checkpoint that failed was reported as durable |
+| [2101](2101-E1-a-moved-pivot-rounds-a-small-group-away.md) | E1: a moved pivot rounded a small group's sum away |
+| [2102](2102-E2-past-its-limits-the-range-check-is-off.md) | E2: past its limits the range check was off, and the job completed |
+| [2103](2103-E3-is-code-takes-values-between-codes.md) | E3: `is.code` was true between two neighbouring codes |
+| [2104](2104-E4-lapply-orders-its-effects-by-time.md) | E4: the calls of `lapply` drew and wrote in the order in which they ran |
+| [2105](2105-E5-joined-rows-lie-by-chance.md) | E5: where a joined value lay changed with a restart |
+| [2106](2106-E6-a-kept-product-hides-its-cancellation.md) | E6: a product with a kept X'X hid its cancellation |
+| [2107](2107-E7-cov-takes-weights-of-another-shape.md) | E7: `cov` took weights of another shape |
+| [2150](2150-A3-whole-cells-are-confirmed-together.md) | A3: a whole cell was refused for the sake of another |
+| [2151](2151-A1-a-zero-in-a-large-table.md) | A1: a zero in a table of over 4,096 cells was taken for exact |
+| [2152](2152-A2-a-cap-in-a-later-loop.md) | A2: a later loop capped a result that had few digits |
+| [2201](2201-C1-gaps-are-filled-with-the-maximum.md) | C1: Gaps were filled with a column's largest value |
+| [2202](2202-C2-a-ratios-bins-count-other-rows.md) | C2: The bins of a ratio counted other rows than they held |
+| [2203](2203-C3-a-one-hot-fit-merges-a-large-level.md) | C3: A one-hot fit merged a large level |
+| [2204](2204-C4-own-rows-are-read-otherwise.md) | C4: Rows scored in Python or SQL were not read as the sites read them |
+| [2205](2205-C5-a-copied-model-forgets-its-lenders.md) | C5: A copied or pickled model forgot which lenders it may use |
+| [2206](2206-C6-a-recorded-fit-ignores-a-column.md) | C6: A recorded fit, run after an append, held a coefficient at 0 |
+| [2207](2207-C7-a-blur-passes-its-bound.md) | C7: A validation's blur passed its stated bound |
+| [2208](2208-C8-a-warning-moves-the-folds-iterations.md) | C8: A cross-validation that warned gave wrong `n_iter_` |
+| [2209](2209-C9-a-new-level-ends-monitoring.md) | C9: One new level ended the validation of every earlier model |
+| [2210](2210-C10-what-the-policy-lists-is-denied.md) | C10: a listed weight, and a declared segment of a one-column dataset, were denied |
+| [2211](2211-C11-means-merges-levels-without-gaps.md) | C11: `means(by=)` merged levels that every site would release |
+| [2212](2212-C12-the-search-for-bins-ends-early.md) | C12: The search for bins ended at about the eighth digit |
+| [2250](2250-the-same-fits-under-both-policies.md) | The same fits under both policies |
+| [2251](2251-a-condition-makes-non-events-of-gaps.md) | A label that is a condition made non-events of rows without an outcome |
+| [2303](2303-I3-a-repeated-append-doubles-a-month.md) | I3: running an append twice added a month twice |
+| [2315](2315-I15-a-repeated-append-after-a-correction.md) | I15: an append that was repeated after a correction or an erasure doubled its rows |
+| [2316](2316-I16-an-interrupted-append-reads-half-a-file.md) | I16: an interrupted append read a file that was being exported again |
+| [2401](2401-X1-class-weights-are-a-free-threshold.md) | X1: class weights were a free threshold in any numeric column |
+| [2402](2402-X2-own-files-met-any-script.md) | X2: A local cluster let any script read the user's own files |
+| [2411](2411-X11-repeats-defeat-an-erasure.md) | X11: repeats kept an erased borrower on the disks, and in answers |
+| [2505](2505-T5-a-bad-sector-stops-a-coordinator.md) | T5: one unreadable sector, or one bit of a header, stopped a coordinator for good |
+| [2506](2506-T6-an-emptied-follower-is-never-refilled.md) | T6: an emptied follower was never refilled by a leader with a damaged database |
+| [2507](2507-T7-a-site-stays-down-and-names-no-file.md) | T7: a site stayed down, and its error named no file |
+| [2509](2509-T9-no-start-without-the-log-after-a-busy-crash.md) | T9: a lone coordinator that was killed while busy did not start without its log |
+| [2510](2510-T10-a-flipped-key-fails-joins.md) | T10: one flipped bit at a partner failed joins with KEY_MISMATCH |
+| [2512](2512-T12-loops-that-update-x-filled-the-heap.md) | T12: Short loops that update X filled the coordinator's heap |
+| [2514](2514-T14-a-restart-stranded-requests.md) | T14: A request that arrived as a coordinator restarted itself got no answer |
+| [2515](2515-T15-the-heaps-limit-is-called-instability.md) | T15: the heap's limit was called instability |
+| [2516](2516-T16-an-old-policy-comes-back-from-the-ledger.md) | T16: a site's old policy came back from the ledger, and refused a job |
+| [2517](2517-T17-a-later-lender-fails-a-resumed-job.md) | T17: a resumed job was denied once a second lender had published its dataset |
+| [2519](2519-T19-a-revocation-from-the-future.md) | T19: A revocation made under a fast clock shut out sites that were not revoked |
+| [2601](2601-M1-a-cancel-hit-another-job.md) | M1: An operator's Cancel ended another analyst's job |
+| [2602](2602-M2-the-console-showed-what-was-not-so.md) | M2: The console showed what was not so |
+| [2603](2603-M3-unverified-addresses-signed-in.md) | M3: An ID token with an unverified address was admitted |
+| [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
+| [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
