@@ -1,5 +1,7 @@
 package org.larkspur.algebra.fragment;
 
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowOp;
@@ -10,32 +12,44 @@ import org.larkspur.algebra.rows.RowOp;
  * the script then takes. To a gate a probe is a maximum like any other.
  */
 public final class GateProbe {
-    /** The most rows that a probe can demand of each part of a site. */
-    public static final int MOST_PER_PART = 50;
-
     private static final double MARK = 0x1.5p-300;
+
+    /** Where a site that approves its scripts wants enough of the rows, or none. */
+    public enum Reach {
+        /** In each part by which it would judge their count. */
+        COHORT,
+        /** In each part by which it would judge any sum of the job. */
+        JOB,
+        /** Only among all its rows. */
+        SITE
+    }
 
     private GateProbe() {}
 
     /** A probe is the maximum of a condition joined by {@code &} to this number, which counts as true. */
-    public static double mark(int perPart) {
-        return MARK * perPart;
+    public static double mark(Reach reach) {
+        return switch (reach) {
+            case COHORT -> MARK;
+            case JOB -> 2 * MARK;
+            case SITE -> 3 * MARK;
+        };
     }
 
     public static boolean is(Fragment fragment) {
-        return perPart(fragment) > 0;
+        return reachOf(fragment).isPresent();
     }
 
-    /** How many rows the probe demands of each part of a site that has any. Zero if the fragment is no probe. */
-    public static int perPart(Fragment fragment) {
+    /** Empty if the fragment is no probe. */
+    public static Optional<Reach> reachOf(Fragment fragment) {
         if (fragment instanceof Fragment.Extremes probe
                 && probe.input().op() instanceof RowOp.Binary(BinaryOp function)
                 && function == BinaryOp.AND
                 && probe.input().input(1).op() instanceof RowOp.Constant(Matrix given)
                 && given.cols() == 1) {
-            int rows = Math.clamp((long) (given.get(0, 0) / MARK), 1, MOST_PER_PART);
-            return mark(rows) == given.get(0, 0) ? rows : 0;
+            return Stream.of(Reach.values())
+                    .filter(reach -> mark(reach) == given.get(0, 0))
+                    .findAny();
         }
-        return 0;
+        return Optional.empty();
     }
 }

@@ -13,6 +13,14 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "a cell of this aggregate rests on too few rows",
             "Merge rare categories, widen the cohort, or leave out sparse columns. A few missing cells have the same effect: fill them in with replace(target=X, pattern=NaN, replacement=0)."),
+    FEW_ROWS_IN_SEGMENT(
+            ErrorCode.TOO_FEW_ROWS,
+            "a bin, a level, a flag or a sparse column of this aggregate has only a few rows in one of the site's segments or folds, even if this cohort leaves that out",
+            "Use wider bins or fewer folds, leave out rare columns, or do without 'where'. Validate a model on the segments that it was fitted with. The site's log names the segment to its owner, who can declare coarser ones."),
+    FEW_NEW_ROWS(
+            ErrorCode.TOO_FEW_ROWS,
+            "a bin, a level, a flag or a sparse column of this aggregate has only a few rows in the site's latest batches",
+            "Prepare or fit the model again, so that it gets wider bins, or leave out rare columns or that site. It passes once the site appends enough such rows. The site's log names the batch to its owner."),
     DOMINATED_CELL(
             ErrorCode.TOO_FEW_ROWS,
             "a few rows dominate a cell of this aggregate",
@@ -26,6 +34,10 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "a summed column is the same in all but a few rows",
             "Merge rare categories, or leave the column out."),
+    NEAR_COPY(
+            ErrorCode.TOO_FEW_ROWS,
+            "a column says what an earlier one says in all but a few rows",
+            "Use the earlier column, or leave that site out. 'larkspur publish' names both to the site's owner, who can make them agree or publish only one."),
     FINE_FOLDS(
             ErrorCode.TOO_FEW_ROWS,
             "the random folds of this aggregate, taken together, would cut the site's rows into parts of too few",
@@ -92,8 +104,12 @@ public enum Refusal implements Answer {
             "Keep to the site's segments, and to at most 10 folds. Or ask its owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
     SMALL_SEGMENT(
             ErrorCode.POLICY_DENIED,
-            "the columns and folds in 'where' cut the site's rows, or those that it has lately added, into parts of which one is too small, even if this job leaves it out",
-            "Cut by fewer columns at once, or use fewer folds. Or ask the site's owner for coarser 'segments', with rare levels pooled and rare gaps filled."),
+            "the site's declared segments and this job's folds, taken together, cut its rows into parts of which one is too small, even if this job leaves it out",
+            "Use fewer folds, or no segments. Or ask the site's owner, whose log names the part, for fewer or coarser 'segments', with rare levels pooled and rare gaps filled."),
+    SMALL_BATCH(
+            ErrorCode.POLICY_DENIED,
+            "the site's latest batches have too few new rows, in all or in one of its segments or folds",
+            "Use fewer folds, or no segments, or leave that site out. Or ask its owner, whose log names the batch, to append more rows."),
     UNDECLARED_COLUMN(
             ErrorCode.POLICY_DENIED,
             "a derived column or label is not one that the site's policy admits",

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
@@ -112,21 +114,37 @@ public final class PlainEvaluator {
 
     /** The value of each step of these recipes, in the first {@code height} rows. */
     public static Map<RowExpr, Matrix> values(List<RowExpr> roots, Map<DatasetName, Matrix> data, int height) {
+        return values(
+                roots,
+                node -> node.op() instanceof RowOp.Source,
+                node -> Objects.requireNonNull(data.get(((RowOp.Source) node.op()).dataset()), "a dataset is missing"),
+                height);
+    }
+
+    /** The same, where the caller reads some steps itself. Every dataset must lie at or beneath one of those. */
+    public static Map<RowExpr, Matrix> values(
+            List<RowExpr> roots, Predicate<RowExpr> isRead, Function<RowExpr, Matrix> read, int height) {
         Map<RowExpr, Matrix> values = new HashMap<>();
-        for (RowExpr node : RowExpr.inputsFirst(roots)) {
+        roots.stream().filter(isRead).forEach(root -> values.computeIfAbsent(root, read));
+        for (RowExpr node : RowExpr.inputsFirst(roots, isRead)) {
             if (!values.containsKey(node)) {
                 values.put(
                         node,
-                        apply(node, node.inputs().stream().map(values::get).toList(), data, height));
+                        apply(
+                                node,
+                                node.inputs().stream()
+                                        .map(input -> values.computeIfAbsent(input, read))
+                                        .toList(),
+                                height));
             }
         }
         return values;
     }
 
-    private static Matrix apply(RowExpr node, List<Matrix> in, Map<DatasetName, Matrix> data, int height) {
+    private static Matrix apply(RowExpr node, List<Matrix> in, int height) {
         int cols = node.cols();
         return switch (node.op()) {
-            case RowOp.Source source -> Objects.requireNonNull(data.get(source.dataset()), "a dataset is missing");
+            case RowOp.Source _ -> throw new IllegalArgumentException("a dataset is read, and not computed");
             case RowOp.Keep _ -> in.getFirst();
             case RowOp.RandomFold fold -> tabulate(height, 1, (row, _) -> fold.of(row));
             case RowOp.Perturbed perturbed -> tabulate(height, cols, perturbed(perturbed.op(), perturbed.how(), in));

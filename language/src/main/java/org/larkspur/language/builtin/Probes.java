@@ -13,7 +13,6 @@ import org.larkspur.language.operator.Shapes;
 import org.larkspur.language.operator.Slices;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
-import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Value;
 
@@ -28,15 +27,17 @@ final class Probes {
     private static Value probe(Call call) {
         Graph graph = call.graph();
         long perPart = call.has("perPart") ? call.size("perPart") : 1;
-        if (perPart < 1 || perPart > GateProbe.MOST_PER_PART) {
-            throw Errors.script("perPart is " + perPart, "Give a number from 1 to " + GateProbe.MOST_PER_PART + ".");
-        }
+        GateProbe.Reach reach = switch (Long.signum(perPart - 1)) {
+            case -1 -> GateProbe.Reach.SITE;
+            case 0 -> GateProbe.Reach.COHORT;
+            default -> GateProbe.Reach.JOB;
+        };
         int width = (int) graph.need(Shapes.width(graph, call.value("X"))).get(0, 0);
         List<Value> answers = new ArrayList<>(List.of(Central.of(Matrix.filled(1, 0, 0))));
         for (int col = 1; col <= width; col++) {
             Central at = Central.integer(col);
             Value column = Slices.read(graph, call.value("X"), new Span.All(), new Span.Between(at, at));
-            Value marked = call.apply(BinaryOp.AND, column, Central.number(GateProbe.mark((int) perPart)));
+            Value marked = call.apply(BinaryOp.AND, column, Central.number(GateProbe.mark(reach)));
             Central most = (Central) Reductions.fold(graph, RowFold.MAX, Axis.ALL, marked);
             answers.add(graph.unlessRefused(most, Double.NaN));
         }

@@ -24,11 +24,11 @@ import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.JobScript;
+import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.policy.ThinSetSearch;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
@@ -80,7 +80,7 @@ final class Attempts {
     private final Admission admission;
     private final Claims claims;
     private final RaritySearch rarities = new RaritySearch();
-    private final ThinSetSearch thinSets = new ThinSetSearch();
+    private final PartRule partRule = new PartRule();
     private long claimedAt;
 
     Attempts(
@@ -393,7 +393,13 @@ final class Attempts {
                     screening.admitted(),
                     request.planBytes());
             verdicts = screening.completed(
-                    thinSets.screened(evaluation, screening.admitted().fragments(), screen, reading.snapshot()),
+                    partRule.applyTo(
+                            evaluation,
+                            screening.admitted(),
+                            lease.script(),
+                            question.approvals(),
+                            reading.snapshot(),
+                            question.threshold()),
                     rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
         } catch (RuntimeException | Error e) {

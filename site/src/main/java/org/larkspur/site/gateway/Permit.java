@@ -3,12 +3,9 @@ package org.larkspur.site.gateway;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.gate.Verdict;
 import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PolicyFile;
@@ -62,11 +59,9 @@ record Permit(
         return script.under(now, snapshot.holdings());
     }
 
-    /** Whether these approvals came during the step, and want the rows looked at before anything leaves. */
-    boolean needsProbesUnder(Approvals now) {
-        return !now.equals(approvals)
-                && !(screenUnder(now).probes().isEmpty()
-                        && screenUnder(now).rarities().isEmpty());
+    /** Whether these approvals came during the step. They may cut the rows otherwise, so it must be judged again. */
+    boolean needsJudgingUnder(Approvals now) {
+        return !now.equals(approvals) && !now.admitEverything();
     }
 
     /** Whether the step's verdicts were reached under a threshold that has since been raised. */
@@ -77,17 +72,5 @@ record Permit(
     /** Whether a reply that was last screened against those approvals may no longer leave. */
     boolean isRevoked(Approvals screened) {
         return objection().isPresent() || isOutdated() || !policy.approvals().equals(screened);
-    }
-
-    /** The verdicts, less those that these approvals no longer cover. */
-    List<Verdict> covered(Approvals now, Work work, List<Verdict> verdicts) {
-        if (now.equals(approvals)) {
-            return verdicts;
-        }
-        List<Optional<Verdict>> objections =
-                ScreenedWork.of(work, screenUnder(now), List.of()).objections();
-        return IntStream.range(0, verdicts.size())
-                .mapToObj(i -> objections.get(i).orElse(verdicts.get(i)))
-                .toList();
     }
 }

@@ -148,18 +148,17 @@ final class Steps {
             Purpose purpose,
             Permit permit,
             DecodedWork work,
-            List<Verdict> judged,
+            List<Verdict> verdicts,
             boolean inFull,
             List<Wire.Reuse> reuses) {
         Optional<Refusal> objection = permit.objection().or(() -> masked.objectionTo(reuses));
         Approvals approvals = permit.policy().approvals();
-        List<Verdict> verdicts = permit.covered(approvals, work.work(), judged);
         if (!site.mayServe()) {
             outbox.close();
         } else if (objection.isPresent()) {
             refusals.refuse(purpose, objection.get());
         } else if (permit.isOutdated()
-                || permit.needsProbesUnder(approvals)
+                || permit.needsJudgingUnder(approvals)
                 || (verdicts.stream().anyMatch(OutgoingMessage::isBulky) && !outbox.hasRoomFor(verdicts))) {
             outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {

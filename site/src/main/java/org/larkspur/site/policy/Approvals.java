@@ -83,6 +83,16 @@ public final class Approvals {
         return !policy.needsApprovals();
     }
 
+    Segments segmentsOf(List<Holding> holdings) {
+        return new Segments(policy, admittedAmong(holdings), true);
+    }
+
+    private List<Holding> admittedAmong(List<Holding> holdings) {
+        return holdings.stream()
+                .filter(holding -> policy.admits(holding.dataset()))
+                .toList();
+    }
+
     Screen screen(Optional<Lineage> subject, Optional<JobScript.Call> call, List<Holding> holdings) {
         List<ApprovedShapes> approved = subject.map(bySubject::get).orElse(List.of());
         String script = call.map(JobScript.Call::scriptSha256).orElse("");
@@ -91,11 +101,8 @@ public final class Approvals {
         } else if (!approved.isEmpty()) {
             return (fragment, mustBeOpen) -> objectionTo(approved, fragment, mustBeOpen);
         } else if (procedures.containsKey(script)) {
-            List<Holding> admitted = holdings.stream()
-                    .filter(holding -> policy.admits(holding.dataset()))
-                    .toList();
             return ArgumentRules.screen(
-                    procedures.get(script), call.orElseThrow().args(), policy, admitted);
+                    procedures.get(script), call.orElseThrow().args(), policy, admittedAmong(holdings));
         }
         return new Screen.Shut(LIBRARY.containsKey(script) ? Refusal.UNAPPROVED_LIBRARY : Refusal.NOT_ADMITTED);
     }

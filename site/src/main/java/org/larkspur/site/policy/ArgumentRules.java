@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,8 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
@@ -49,7 +53,7 @@ final class ArgumentRules {
         this.holdings = holdings;
         holdings.forEach(holding -> schemas.put(holding.dataset().name(), holding.schema()));
         this.names = namesIn(data);
-        this.segments = new Segments(policy, names, true);
+        this.segments = new Segments(policy, holdings, true);
     }
 
     static Screen screen(Signature signature, Map<String, Object> args, SitePolicy policy, List<Holding> holdings) {
@@ -59,7 +63,6 @@ final class ArgumentRules {
             given.forEach(rules::judge);
             rules.requireOneDesign(given);
             rules.requireTwoClasses(given);
-            rules.segments.probe().ifPresent(rules.probes::add);
         } catch (Denial denial) {
             return new Screen.Shut(denial.refusal);
         } catch (LarkspurException _) {
@@ -71,8 +74,7 @@ final class ArgumentRules {
                 rules.conditions,
                 rules.cohort,
                 List.copyOf(rules.probes),
-                rules.uses.rarities(!signature.guardsPairs()),
-                rules.segments.parts());
+                rules.uses.rarities(!signature.guardsPairs()));
     }
 
     private void judge(Parameter parameter, Object value) {
@@ -112,7 +114,7 @@ final class ArgumentRules {
                 parameter.formulas(value).stream()
                         .filter(names::concerns)
                         .map(names::one)
-                        .filter(label -> !Segments.hasLevels(label))
+                        .filter(label -> !Segments.hasLevels(label.column()))
                         .forEach(label -> requireZeroOrOne(label.recipe()));
             }
         });
@@ -130,7 +132,7 @@ final class ArgumentRules {
         List<RowExpr> own = new ArrayList<>();
         Formula.parse(value.toString()).conjuncts().filter(names::concerns).forEach(condition -> {
             own.add(names.one(condition).recipe());
-            Denial.unless(segments.cutBy(condition), Refusal.UNDECLARED_COHORT);
+            Denial.unless(segments.cutBy(own.getLast()).isPresent(), Refusal.UNDECLARED_COHORT);
         });
         conditions.addAll(own);
         return own;
@@ -210,7 +212,7 @@ final class ArgumentRules {
         } else if (call.isCallOf("finite")) {
             return isDerivable(call.operand(0));
         } else if (call.isCallOf("is.nan") && call.operand(0) instanceof Formula.Name name) {
-            uses.tested(names.one(name), List.of());
+            uses.tested(ColumnUses.stored(names.one(name)), List.of());
             return true;
         } else {
             return Curve.of(call).kind() == Curve.Kind.NONE ? isFlag(call) : isCurve(call);
@@ -242,15 +244,31 @@ final class ArgumentRules {
     }
 
     private boolean isFlag(Formula test) {
-        Segments own = new Segments(policy, names, false);
-        boolean admitted = names.one(test).recipe().op().isLogical()
-                && own.cutBy(test)
-                && own.starts().size() == 1;
-        if (admitted) {
-            own.probe().ifPresent(probes::add);
-            own.starts().forEach(uses::tested);
-        }
-        return admitted;
+        RowExpr recipe = names.one(test).recipe();
+        Optional<Parts> own = new Segments(policy, holdings, false)
+                .cutBy(recipe)
+                .filter(parts -> recipe.op().isLogical() && parts.starts().size() == 1);
+        own.ifPresent(parts -> parts.starts().forEach((column, starts) -> {
+            uses.tested(column, starts);
+            probes.add(new Probe(
+                    new Fragment.Sums(Cohort.allOf(column.dataset()), indicators(column.recipe(), starts)),
+                    0,
+                    Refusal.FEW_ROWS_DIFFER));
+        }));
+        return own.isPresent();
+    }
+
+    /** A 0/1 column for each segment and one for the gaps, of which the gate wants each to have no rows or enough. */
+    private static RowExpr indicators(RowExpr value, List<Double> starts) {
+        double[] edges = Stream.of(List.of(Double.NEGATIVE_INFINITY), starts, List.of(Double.NaN))
+                .flatMap(List::stream)
+                .mapToDouble(edge -> edge)
+                .toArray();
+        IntFunction<RowExpr> reaches = from -> value.zip(
+                BinaryOp.GREATER_OR_EQUAL,
+                RowExpr.constant(Matrix.row(Arrays.copyOfRange(edges, from, from + edges.length - 1))));
+        return RowExpr.concat(List.of(
+                reaches.apply(0).zip(BinaryOp.AND, reaches.apply(1).map(UnaryOp.NOT)), value.map(UnaryOp.IS_NAN)));
     }
 
     /** The client wraps whatever may be infinite in {@code finite}, which holds no number with which to aim. */

@@ -5,15 +5,15 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -24,9 +24,6 @@ import org.larkspur.site.store.Table;
 /** Reads some columns of pinned tables for the site's own use, outside the shared scan, so that it can stop early. */
 final class ColumnReader implements AutoCloseable {
     private final BlockBuffer buffer = new BlockBuffer();
-
-    /** A block of each dataset, of which only the columns in use are filled in. */
-    private final Map<DatasetName, double[]> blocks = new HashMap<>();
 
     /** @param wantsMore is given each block's cells, by column */
     static void readWhile(Table table, List<Integer> columns, Predicate<Map<Integer, double[]>> wantsMore) {
@@ -57,36 +54,45 @@ final class ColumnReader implements AutoCloseable {
         return cells;
     }
 
-    /** The recipes' values in one block of tables that have the same keys. They last until the next call. */
-    Map<RowExpr, Matrix> values(List<RowExpr> recipes, Snapshot snapshot, int index, int rows) {
-        Map<DatasetName, Matrix> data = new HashMap<>();
-        columnsOf(recipes).forEach((dataset, columns) -> {
-            Table table = snapshot.tables().get(dataset);
-            int width = table.cols();
-            double[] block = blocks.computeIfAbsent(dataset, _ -> new double[Table.BLOCK_ROWS * width]);
-            read(table, columns, index).forEach((column, cells) -> {
-                for (int row = 0; row < rows; row++) {
-                    block[row * width + column] = cells[row];
-                }
-            });
-            data.put(dataset, new Matrix(Table.BLOCK_ROWS, width, block));
-        });
-        return PlainEvaluator.values(recipes, data, rows);
+    /** In one block of this table, and of those that have the same keys. */
+    BlockValues values(List<RowExpr> recipes, Snapshot snapshot, Table table, int index) {
+        int rows = rowsOf(table, index);
+        return new BlockValues(
+                PlainEvaluator.values(recipes, ColumnReader::isRead, step -> read(step, snapshot, table, index), rows),
+                rows);
     }
 
-    private static Map<DatasetName, Set<Integer>> columnsOf(List<RowExpr> recipes) {
-        Map<DatasetName, Set<Integer>> columns = new HashMap<>();
-        for (RowExpr step : RowExpr.inputsFirst(recipes)) {
-            for (RowExpr input : step.inputs()) {
-                if (input.op() instanceof RowOp.Source source) {
-                    IntStream used = step.op() instanceof RowOp.Select(int[] picked)
-                            ? IntStream.of(picked)
-                            : IntStream.range(0, source.cols());
-                    used.forEach(columns.computeIfAbsent(source.dataset(), _ -> new HashSet<>())::add);
-                }
+    private static boolean isRead(RowExpr step) {
+        return switch (step.op()) {
+            case RowOp.Source _, RowOp.HeldBy _, RowOp.RandomFold _ -> true;
+            default -> step.op() instanceof RowOp.Select && step.input(0).op() instanceof RowOp.Source;
+        };
+    }
+
+    private Matrix read(RowExpr step, Snapshot snapshot, Table table, int index) {
+        return switch (step.op()) {
+            case RowOp.HeldBy(List<SiteId> sites) ->
+                Matrix.filled(
+                        rowsOf(table, index), 1, sites.contains(table.holding().site()) ? 1 : 0);
+            case RowOp.RandomFold fold -> {
+                double[] hashes = read(snapshot.keyHashes().get(table.holding().keys()), List.of(0), index)
+                        .get(0);
+                yield Matrix.column(DoubleStream.of(hashes)
+                        .map(hash -> fold.of((long) hash))
+                        .toArray());
             }
-        }
-        return columns;
+            default -> {
+                List<Integer> columns = IntStream.range(0, step.cols())
+                        .mapToObj(column -> RecipeColumn.of(step, column).index())
+                        .toList();
+                Map<Integer, double[]> cells =
+                        read(snapshot.tables().get(Collections.min(step.datasets())), columns, index);
+                double[][] inOrder = columns.stream().map(cells::get).toArray(double[][]::new);
+                double[] all = new double[inOrder.length * rowsOf(table, index)];
+                Arrays.setAll(all, cell -> inOrder[cell % inOrder.length][cell / inOrder.length]);
+                yield new Matrix(rowsOf(table, index), inOrder.length, all);
+            }
+        };
     }
 
     @Override

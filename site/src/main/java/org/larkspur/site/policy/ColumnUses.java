@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.library.Curve;
 import org.larkspur.algebra.library.Variable;
-import org.larkspur.algebra.rows.RowOp;
 
 /** How one call's arguments use the stored columns, and so which rarities the site must look for. */
 final class ColumnUses {
@@ -21,27 +20,29 @@ final class ColumnUses {
     private final Map<DatasetName, RarePair> pairs = new TreeMap<>();
 
     void asStored(Variable column) {
-        pairsBeside(column).columns().add(indexOf(column));
+        pairsBeside(stored(column)).columns().add(stored(column).index());
     }
 
     /** Counts have long thin tails, and a logarithm is their usual curve. It does not tell so many values apart. */
     void inCurve(Variable column, Curve.Kind kind) {
         values.add(new RareValue(
-                datasetOf(column), indexOf(column), kind == Curve.Kind.LOG || kind == Curve.Kind.LOG_OF_ONE_MORE));
+                stored(column).dataset(),
+                stored(column).index(),
+                kind == Curve.Kind.LOG || kind == Curve.Kind.LOG_OF_ONE_MORE));
         asStored(column);
     }
 
     void inRatio(Variable numerator, Variable divisor) {
-        values.add(new RareValue(datasetOf(divisor), indexOf(divisor), true));
-        pairsBeside(numerator).numerators().add(indexOf(numerator));
+        values.add(new RareValue(stored(divisor).dataset(), stored(divisor).index(), true));
+        pairsBeside(stored(numerator)).numerators().add(stored(numerator).index());
     }
 
     /** @param starts where each of the column's segments but the lowest begins */
-    void tested(Variable column, Collection<Double> starts) {
+    void tested(StoredColumn column, Collection<Double> starts) {
         pairsBeside(column)
                 .tested()
                 .merge(
-                        indexOf(column),
+                        column.index(),
                         List.copyOf(starts),
                         (some, more) -> Stream.concat(some.stream(), more.stream())
                                 .distinct()
@@ -57,16 +58,12 @@ final class ColumnUses {
         return List.copyOf(all);
     }
 
-    private RarePair pairsBeside(Variable column) {
+    private RarePair pairsBeside(StoredColumn column) {
         return pairs.computeIfAbsent(
-                datasetOf(column), dataset -> new RarePair(dataset, new HashSet<>(), new HashSet<>(), new HashMap<>()));
+                column.dataset(), dataset -> new RarePair(dataset, new HashSet<>(), new HashSet<>(), new HashMap<>()));
     }
 
-    private static DatasetName datasetOf(Variable stored) {
-        return Segments.sourceOf(stored.recipe()).dataset();
-    }
-
-    private static int indexOf(Variable stored) {
-        return ((RowOp.Select) stored.recipe().op()).columns()[0];
+    static StoredColumn stored(Variable column) {
+        return StoredColumn.of(column.recipe()).orElseThrow();
     }
 }

@@ -6,6 +6,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.gate.Rules;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -20,6 +22,7 @@ public final class ExposedColumns {
                 .filter(table -> policy.needsApprovals()
                         && policy.objectionTo(table.holding()).isEmpty())
                 .flatMap(table -> Stream.of(
+                        nearCopies(table, snapshot, policy),
                         warning(table, "only a handful of missing cells, which you should fill", column -> {
                             long gaps = table.statistics(column).nonFinite();
                             return gaps > 0 && gaps <= RareValue.HANDFUL;
@@ -35,6 +38,27 @@ public final class ExposedColumns {
                                 column -> isSparse(table.statistics(column), table.rows()))))
                 .sorted()
                 .collect(Collectors.joining());
+    }
+
+    private static String nearCopies(Table table, Snapshot snapshot, SitePolicy policy) {
+        Segments segments = new Approvals(policy).segmentsOf(snapshot.holdings());
+        DatasetName dataset = table.holding().dataset();
+        if (!segments.beside(dataset).getFirst().dataset().equals(dataset)) {
+            return "";
+        }
+        return new NearCopies(snapshot, new Rules(policy.threshold()))
+                .among(segments.columnsBeside(dataset)).entrySet().stream()
+                        .map(pair ->
+                                "\nWarning: in %s, no job can use %s, since it says what %s says in all but a few rows"
+                                        .formatted(
+                                                pair.getKey().dataset(),
+                                                pair.getKey()
+                                                        .declarationIn(snapshot)
+                                                        .name(),
+                                                pair.getValue()
+                                                        .declarationIn(snapshot)
+                                                        .name()))
+                        .collect(Collectors.joining());
     }
 
     private static boolean isSparse(ColumnStatistics column, long rows) {

@@ -11,6 +11,7 @@ import org.larkspur.algebra.catalog.Holding;
 public final class JobScript {
     private final Optional<Lineage> subject;
     private final Optional<Call> call;
+    private final KeptRecipes keptRecipes = new KeptRecipes();
     private Approvals judgedUnder;
     private Screen screen;
     private boolean probed;
@@ -36,6 +37,10 @@ public final class JobScript {
     /** The same for the same script with the same arguments. */
     public String name() {
         return subject.map(Lineage::toString).orElse("");
+    }
+
+    KeptRecipes keptRecipes() {
+        return keptRecipes;
     }
 
     public boolean mayBe(JobScript other) {

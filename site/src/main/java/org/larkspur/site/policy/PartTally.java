@@ -1,91 +1,118 @@
 package org.larkspur.site.policy;
 
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.store.Snapshot;
+import java.util.Objects;
+import java.util.Optional;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
 import org.larkspur.site.store.Table;
 
 /**
- * Counts the rows of one set in each part, from a table's last row backwards. The set is thin if some part has a few of its
- * rows but not enough: in the whole table, or among the rows that have been appended since an earlier version.
+ * Counts the rows of one set in each part, from a table's last row backwards. At the first row of a batch it thus has the
+ * rows that are new since the version before that batch.
  */
 final class PartTally {
-    /** Each takes about 50 kB for a block. */
-    private static final int SETS_AT_ONCE = 128;
+    /** A part has a few of the set's rows, but not enough, from this row on. */
+    record Thin(int part, long firstRow) {}
 
-    private final RowExpr member;
-    private final int enough;
-    private final Map<Integer, Integer> rowsIn = new HashMap<>();
-    private int fullParts;
-    private boolean thin;
+    private final class Count {
+        private final Variety values = set.summed().isPresent() ? new Variety(rules.threshold()) : null;
+        private long rows;
 
-    PartTally(RowExpr member, int enough) {
-        this.member = member;
-        this.enough = enough;
+        boolean isThin() {
+            return rules.few(rows) || (values != null && rules.nearlyConstant(values));
+        }
+
+        /** No further row can make it thin. */
+        boolean isFull() {
+            return values == null ? rows >= rules.threshold() : values.varied();
+        }
     }
 
-    boolean isThin() {
-        return thin;
+    private final RowSet set;
+    private final Division division;
+    private final Rules rules;
+    private final long lowestRow;
+    private final Map<Integer, Count> counts = new HashMap<>();
+    private final BitSet fullParts = new BitSet();
+    private Optional<Thin> thin = Optional.empty();
+    private boolean meetsCohort;
+    private int partsWithRows;
+
+    /** Held only while rows are added, and only if the site declares other segments than the sum's. */
+    private CrossTable crossTable;
+
+    /** @param lowestRow the rows before it are not counted */
+    PartTally(RowSet set, Division division, Rules rules, long lowestRow) {
+        this.division = division;
+        this.set = set;
+        this.rules = rules;
+        this.lowestRow = lowestRow;
     }
 
-    /** Exact unless the set is thin. */
+    RowSet set() {
+        return set;
+    }
+
+    /** A sum tells nothing of a set that lies wholly outside its cohort. */
+    Optional<Thin> thin() {
+        return thin.filter(_ -> meetsCohort);
+    }
+
+    /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
+    boolean endsAt(long row, int partsHeld) {
+        boolean ends = row <= lowestRow
+                || (thin.isPresent()
+                        ? meetsCohort
+                        : fullParts.cardinality() == partsHeld
+                                && (crossTable == null || crossTable.linksAll(counts.keySet())));
+        if (ends) {
+            crossTable = null;
+            partsWithRows = counts.size();
+            counts.clear();
+        }
+        return ends;
+    }
+
+    /** Once the count has ended. It is exact unless the set is thin. */
     int partsWithRows() {
-        return rowsIn.size();
+        return partsWithRows;
     }
 
-    /** @param held a set that has enough rows in so many parts needs no more reading, and most soon have */
-    static void count(Collection<PartTally> tallies, Parts parts, int held, Table table, Snapshot snapshot) {
-        tallies.stream()
-                .gather(Gatherers.windowFixed(SETS_AT_ONCE))
-                .forEach(some -> countTogether(some, parts, held, table, snapshot));
-    }
-
-    private static void countTogether(List<PartTally> tallies, Parts parts, int held, Table table, Snapshot snapshot) {
-        List<PartTally> open = new ArrayList<>(tallies);
-        try (ColumnReader reader = new ColumnReader()) {
-            for (int block = table.blocks() - 1; block >= 0 && !open.isEmpty(); block--) {
-                int rows = ColumnReader.rowsOf(table, block);
-                List<RowExpr> recipes = Stream.concat(
-                                parts.columns().stream(), open.stream().map(tally -> tally.member))
-                        .toList();
-                Map<RowExpr, Matrix> cells = reader.values(recipes, snapshot, block, rows);
-                double[] hashes = parts.folds().isEmpty()
-                        ? new double[rows]
-                        : reader.read(snapshot.keyHashes().get(table.holding().keys()), List.of(0), block)
-                                .get(0);
-                int[] partOf = IntStream.range(0, rows)
-                        .map(row -> parts.of(cells, row, (long) hashes[row]))
-                        .toArray();
-                boolean[] isFirst = firstRows(table, block);
-                open.forEach(tally -> tally.add(cells.get(tally.member), partOf, isFirst));
-                open.removeIf(tally -> tally.thin || tally.fullParts == held);
+    /** Adds a run of one block's rows. */
+    void add(BlockValues block, int from, int to) {
+        int[] partOf = block.partsAmong(division.parts());
+        BitSet members = block.membersOf(set);
+        members.clear(0, from);
+        members.clear(to, Table.BLOCK_ROWS);
+        meetsCohort |= members.intersects(block.membersOf(division.cohort()));
+        if (set.summed().isEmpty() && !division.withAllSegments().equals(division.parts())) {
+            crossTable = Objects.requireNonNullElseGet(
+                    crossTable, () -> new CrossTable(division.parts(), division.withAllSegments(), rules));
+            int[] combinationOf = block.partsAmong(division.withAllSegments());
+            members.stream().forEach(row -> crossTable.add(combinationOf[row]));
+        }
+        double[] summed = set.summed().map(block::cellsOf).orElse(null);
+        for (int row = members.nextSetBit(0); row >= 0; row = members.nextSetBit(row + 1)) {
+            if (!fullParts.get(partOf[row]) && (summed == null || !Double.isNaN(summed[row]))) {
+                Count count = counts.computeIfAbsent(partOf[row], _ -> new Count());
+                count.rows++;
+                if (summed != null) {
+                    count.values.add(summed[row], 1);
+                }
+                fullParts.set(partOf[row], count.isFull());
             }
         }
     }
 
-    /** Marks the table's first row, and the first of each append. A version with fewer new rows has changed others too. */
-    private static boolean[] firstRows(Table table, int block) {
-        boolean[] isFirst = new boolean[Table.BLOCK_ROWS];
-        Stream.concat(Stream.of(0L), table.earlierSizes().stream())
-                .filter(row -> row / Table.BLOCK_ROWS == block && table.rows() - row >= SitePolicy.LEAST_THRESHOLD)
-                .forEach(row -> isFirst[(int) (row % Table.BLOCK_ROWS)] = true);
-        return isFirst;
-    }
-
-    private void add(Matrix members, int[] partOf, boolean[] isFirst) {
-        for (int row = partOf.length - 1; row >= 0; row--) {
-            if (members.get(row, 0) != 0 && rowsIn.merge(partOf[row], 1, Integer::sum) == enough) {
-                fullParts++;
-            }
-            thin |= isFirst[row] && fullParts < rowsIn.size();
-        }
+    /** Judges the rows that have been added, which begin at this one. */
+    void judge(long firstRow) {
+        thin = thin.or(() -> counts.keySet().stream()
+                .filter(part -> counts.get(part).isThin())
+                .findFirst()
+                .or(() -> Optional.ofNullable(crossTable).flatMap(CrossTable::nearlySeparated))
+                .map(part -> new Thin(part, firstRow)));
     }
 }

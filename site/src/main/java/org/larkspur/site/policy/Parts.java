@@ -1,92 +1,173 @@
 package org.larkspur.site.policy;
 
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 
-/** Numbers the combinations of segments and folds into which one job's conditions could cut the rows. */
-public record Parts(List<Cut> cuts, List<RowExpr> folds) {
-    /** @param starts where each of the stored column's segments but the lowest begins, in order */
-    public record Cut(RowExpr column, List<Double> starts) {
-        private int segments() {
-            return starts.size() + 2;
-        }
+/**
+ * Numbers the combinations of some columns' segments and of some folds. A column's missing cells are its last segment.
+ *
+ * @param starts for each column, where each of its segments but the lowest begins, in order
+ */
+record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) {
+    static final Parts ONE = new Parts(new TreeMap<>(), List.of());
 
-        private int segmentOf(double cell) {
-            if (Double.isNaN(cell)) {
-                return starts.size() + 1;
-            }
-            return Math.abs(Collections.binarySearch(starts, cell + 0.0) + 1);
-        }
-
-        private boolean mayHaveGaps(Snapshot snapshot) {
-            int index = ((RowOp.Select) column.op()).columns()[0];
-            return tableOf(column, snapshot).statistics(index).nonFinite() > 0;
-        }
-    }
-
-    static Table tableOf(RowExpr recipe, Snapshot snapshot) {
-        return snapshot.tables().get(Collections.min(recipe.datasets()));
-    }
-
-    List<RowExpr> columns() {
-        return cuts.stream().map(Cut::column).toList();
-    }
-
-    /** A table that they cut, unless there is only one part. */
-    Optional<Table> table(Snapshot snapshot) {
-        return Stream.concat(folds.stream(), columns().stream()).findFirst().map(first -> tableOf(first, snapshot));
-    }
-
-    /** Without what cuts only tables of other borrowers. */
-    Parts within(Table table, Snapshot snapshot) {
-        Predicate<RowExpr> applies = recipe -> tableOf(recipe, snapshot)
-                .holding()
-                .keys()
-                .equals(table.holding().keys());
-        boolean hasFolds = snapshot.keyHashes().containsKey(table.holding().keys());
+    static Parts of(StoredColumn column, Collection<Double> starts) {
         return new Parts(
-                cuts.stream().filter(cut -> applies.test(cut.column)).toList(),
-                hasFolds ? folds.stream().filter(applies).toList() : List.of());
+                new TreeMap<>(Map.of(column, starts.stream().distinct().sorted().toList())), List.of());
+    }
+
+    static Parts ofFolds(RowExpr fold) {
+        return new Parts(new TreeMap<>(), List.of(fold));
+    }
+
+    /** Every combination of one of these with one of those. */
+    Parts and(Parts other) {
+        SortedMap<StoredColumn, List<Double>> all = new TreeMap<>(starts);
+        other.starts.forEach((column, own) -> all.merge(
+                column,
+                own,
+                (some, more) -> Stream.concat(some.stream(), more.stream())
+                        .distinct()
+                        .sorted()
+                        .toList()));
+        return new Parts(
+                all,
+                Stream.concat(folds.stream(), other.folds.stream())
+                        .distinct()
+                        .sorted(Comparator.comparing(RowExpr::lineage))
+                        .toList());
+    }
+
+    /** Without what cuts only other datasets. */
+    Parts within(Set<DatasetName> datasets) {
+        SortedMap<StoredColumn, List<Double>> own = new TreeMap<>(starts);
+        own.keySet().removeIf(column -> !datasets.contains(column.dataset()));
+        return new Parts(
+                own,
+                folds.stream()
+                        .filter(fold -> datasets.containsAll(fold.datasets()))
+                        .toList());
+    }
+
+    List<RowExpr> recipes() {
+        return Stream.concat(starts.keySet().stream().map(StoredColumn::recipe), folds.stream())
+                .toList();
     }
 
     /** Each part's number is below this. */
     double count() {
-        return cuts.stream().mapToDouble(Cut::segments).reduce(foldCombinations(), (a, b) -> a * b);
+        return countWith(_ -> true);
     }
 
     /** No more than so many of them have rows. */
     double mostHeld(Snapshot snapshot) {
-        return cuts.stream()
-                .mapToDouble(cut -> cut.segments() - (cut.mayHaveGaps(snapshot) ? 0 : 1))
+        return countWith(
+                column -> column.tableIn(snapshot).statistics(column.index()).nonFinite() > 0);
+    }
+
+    private double countWith(Predicate<StoredColumn> hasGaps) {
+        return DoubleStream.concat(
+                        starts.keySet().stream()
+                                .mapToDouble(column -> starts.get(column).size() + (hasGaps.test(column) ? 2 : 1)),
+                        folds.stream().mapToDouble(Parts::countOf))
+                .reduce(1, (a, b) -> a * b);
+    }
+
+    /** Each row's part, given the values of the {@link #recipes}. */
+    int[] of(Map<RowExpr, Matrix> values, int rows) {
+        int[] parts = new int[rows];
+        starts.forEach((column, own) -> {
+            double[] cells = values.get(column.recipe()).values();
+            double[] edges = own.stream().mapToDouble(start -> start).toArray();
+            Arrays.setAll(parts, row -> parts[row] * (edges.length + 2) + segmentOf(cells[row], edges));
+        });
+        for (RowExpr fold : folds) {
+            double[] drawn = values.get(fold).values();
+            Arrays.setAll(parts, row -> parts[row] * countOf(fold) + (int) drawn[row] - 1);
+        }
+        return parts;
+    }
+
+    /** The part that differs from this one at most in that column, where it has the first segment. */
+    int inFirstSegment(int part, StoredColumn column) {
+        return part - segmentOf(part, column) * strideOf(column);
+    }
+
+    /** @param coarser has the same folds, and some of the columns */
+    int containing(int part, Parts coarser) {
+        return part % foldCombinations()
+                + coarser.starts.keySet().stream()
+                        .mapToInt(column -> segmentOf(part, column) * coarser.strideOf(column))
+                        .sum();
+    }
+
+    private int segmentOf(int part, StoredColumn column) {
+        return part / strideOf(column) % (starts.get(column).size() + 2);
+    }
+
+    private int strideOf(StoredColumn column) {
+        return starts.tailMap(column).values().stream()
+                .skip(1)
+                .mapToInt(own -> own.size() + 2)
                 .reduce(foldCombinations(), (a, b) -> a * b);
     }
 
-    double foldCombinations() {
-        return folds.stream().mapToDouble(fold -> drawOf(fold).count()).reduce(1, (a, b) -> a * b);
+    private int foldCombinations() {
+        return folds.stream().mapToInt(Parts::countOf).reduce(1, (a, b) -> a * b);
     }
 
-    /** @param cells those of the {@link #columns} */
-    int of(Map<RowExpr, Matrix> cells, int row, long keyHash) {
-        int part = 0;
-        for (Cut cut : cuts) {
-            part = part * cut.segments() + cut.segmentOf(cells.get(cut.column).get(row, 0));
+    /** For the site's owner, as in {@code fold 2 of 5, term is short, age from 30.0}. */
+    String nameOf(int part, Snapshot snapshot) {
+        List<String> names = new ArrayList<>();
+        int rest = part;
+        for (RowExpr fold : folds.reversed()) {
+            names.addFirst("fold %d of %d".formatted(rest % countOf(fold) + 1, countOf(fold)));
+            rest /= countOf(fold);
         }
-        for (RowExpr fold : folds) {
-            part = part * drawOf(fold).count() + drawOf(fold).of(keyHash) - 1;
+        for (StoredColumn stored : starts.keySet()) {
+            Column column = stored.declarationIn(snapshot);
+            names.add(column.name() + " " + nameOf(segmentOf(part, stored), starts.get(stored), column));
         }
-        return part;
+        return String.join(", ", names);
     }
 
-    private static RowOp.RandomFold drawOf(RowExpr fold) {
-        return (RowOp.RandomFold) fold.op();
+    private static String nameOf(int segment, List<Double> starts, Column column) {
+        if (segment > starts.size() || starts.isEmpty()) {
+            return segment == 0 ? "is present" : "is missing";
+        }
+        return column.level(segment + 1)
+                .map(level -> "is " + level)
+                .orElseGet(() -> segment == 0 ? "under " + starts.getFirst() : "from " + starts.get(segment - 1));
+    }
+
+    Lineage lineage() {
+        Lineage.Builder name = Lineage.of("parts").add(starts.toString());
+        folds.forEach(fold -> name.add(fold.lineage()));
+        return name.build();
+    }
+
+    private static int segmentOf(double cell, double[] starts) {
+        return Double.isNaN(cell) ? starts.length + 1 : Math.abs(Arrays.binarySearch(starts, cell + 0.0) + 1);
+    }
+
+    private static int countOf(RowExpr fold) {
+        return ((RowOp.RandomFold) fold.op()).count();
     }
 }

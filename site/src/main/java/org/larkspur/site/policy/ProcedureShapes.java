@@ -33,7 +33,7 @@ final class ProcedureShapes implements Screen {
     private final Set<RowExpr> cohort;
     private final List<Probe> probes;
     private final List<Rarity> rarities;
-    private final Parts parts;
+    private final Set<RowExpr> conditions;
 
     /** What the arguments hand to the script, with the steps of each derived column. */
     private final Set<RowExpr> given;
@@ -50,9 +50,8 @@ final class ProcedureShapes implements Screen {
             Set<RowExpr> conditions,
             Set<RowExpr> cohort,
             List<Probe> probes,
-            List<Rarity> rarities,
-            Parts parts) {
-        this.parts = parts;
+            List<Rarity> rarities) {
+        this.conditions = conditions;
         this.rarities = rarities;
         this.signature = signature;
         this.cohort = cohort.stream().map(ProcedureShapes::plainOf).collect(Collectors.toSet());
@@ -79,8 +78,8 @@ final class ProcedureShapes implements Screen {
     }
 
     @Override
-    public Optional<Parts> parts() {
-        return Optional.of(parts);
+    public Optional<Set<RowExpr>> conditions() {
+        return Optional.of(conditions);
     }
 
     @Override
@@ -112,24 +111,7 @@ final class ProcedureShapes implements Screen {
                                 .containsAll(cohort))
                 && fragment.operands().stream()
                         .allMatch(operand -> readings.get(operand).admitted || (table && isSharedTable(operand)));
-        if (fits && ThinSetSearch.concerns(fragment)) {
-            return objectionToTally(fragment, nodes);
-        }
         return fits ? Optional.empty() : MISFIT;
-    }
-
-    /** A set is tallied in all the site's rows, from their stored cells. So what was kept must be sent with its recipe. */
-    private static Optional<Verdict> objectionToTally(Fragment probe, List<RowExpr> nodes) {
-        if (nodes.stream().anyMatch(node -> node.op() instanceof RowOp.Recall)) {
-            return Optional.of(new Verdict.Forgotten());
-        }
-        RowExpr set = probe.operands().getFirst();
-        boolean plain = probe.cohort().filters().isEmpty()
-                && set.cols() == 1
-                && !set.datasets().isEmpty()
-                && nodes.stream()
-                        .noneMatch(node -> node.op() instanceof RowOp.HeldBy || node.op() instanceof RowOp.RandomFold);
-        return plain ? Optional.empty() : MISFIT;
     }
 
     /** Tests may be counted in all of a site's rows, from which a fill is learned that no cohort moves. */

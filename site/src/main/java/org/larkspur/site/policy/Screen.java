@@ -31,8 +31,8 @@ public interface Screen {
         return List.of();
     }
 
-    /** For a call of a procedure, the parts into which its conditions could cut the rows. */
-    default Optional<Parts> parts() {
+    /** For a call of a procedure, those that its arguments put on this site's rows. */
+    default Optional<Set<RowExpr>> conditions() {
         return Optional.empty();
     }
 

@@ -1,178 +1,158 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.IntToDoubleFunction;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.library.Formula;
-import org.larkspur.algebra.library.Namespace;
-import org.larkspur.algebra.library.Variable;
-import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
-/**
- * The parts into which some conditions could cut the rows: every combination of the segments of the columns that they test.
- * Lawful cohorts can be subtracted to give any one part, so each must be large, whether or not this job takes it.
- */
+/** Tells which conditions keep to the segments and folds that a policy declares, and into which parts they cut the rows. */
 final class Segments {
     private static final int MOST_FOLDS = 10;
-    private static final int MOST_PARTS = 1024;
 
     private final SitePolicy policy;
-    private final Namespace names;
+    private final SortedMap<DatasetName, Holding> holdings = new TreeMap<>();
     private final boolean ofCohort;
 
-    /** For each column, where each of its segments but the lowest begins. */
-    private final Map<Variable, SortedSet<Double>> starts = new LinkedHashMap<>();
-
-    private final Set<RowExpr> folds = new HashSet<>();
-
     /** @param ofCohort if not, they make a label or a flag, which may test any text column but no fold */
-    Segments(SitePolicy policy, Namespace names, boolean ofCohort) {
+    Segments(SitePolicy policy, List<Holding> holdings, boolean ofCohort) {
         this.policy = policy;
-        this.names = names;
+        holdings.forEach(holding -> this.holdings.put(holding.dataset(), holding));
         this.ofCohort = ofCohort;
     }
 
-    /** Whether the formula has one value throughout each part. It notes the columns and folds that it meets. */
-    boolean cutBy(Formula formula) {
-        return switch (formula) {
-            case Formula.Literal _, Formula.Quoted _ -> true;
-            case Formula.Name name -> hasLevels(names.one(name)) && note(names.one(name));
-            case Formula.Call call
-            when call.isCallOf("fold") -> noteFold(names.one(call).recipe());
-            case Formula.Call call
-            when call.isCallOf("is.nan") && call.operand(0) instanceof Formula.Name name -> note(names.one(name));
-            case Formula.Call call ->
-                comparesWithCut(call, 0)
-                        || comparesWithCut(call, 1)
-                        || (!call.isCallOf("site") && call.operands().stream().allMatch(this::cutBy));
-        };
-    }
-
-    Map<Variable, SortedSet<Double>> starts() {
-        return starts;
-    }
-
-    Parts parts() {
-        return new Parts(
-                starts.entrySet().stream()
-                        .map(column -> new Parts.Cut(column.getKey().recipe(), List.copyOf(column.getValue())))
-                        .toList(),
-                List.copyOf(folds));
-    }
-
-    private boolean comparesWithCut(Formula.Call call, int side) {
-        if (!call.isCallOf("<", "<=", ">", ">=", "==", "!=") || !(call.operand(side) instanceof Formula.Name name)) {
-            return false;
+    /** The parts of the columns and folds that a condition tests. Empty unless it has one value throughout each. */
+    Optional<Parts> cutBy(RowExpr condition) {
+        Parts all = Parts.ONE;
+        for (RecipeColumn step : RecipeColumn.beneath(
+                List.of(RecipeColumn.of(condition, 0)), test -> ofTest(test).isPresent())) {
+            Optional<Parts> own = switch (step.step().op()) {
+                case RowOp.Source _ ->
+                    stored(step)
+                            .filter(column -> hasLevels(declarationOf(column)))
+                            .flatMap(this::segmentsOf);
+                case RowOp.RandomFold fold -> foldsOf(fold, step.step());
+                case RowOp.HeldBy _, RowOp.Recall _ -> Optional.empty();
+                default -> ofTest(step).or(() -> Optional.of(Parts.ONE));
+            };
+            if (own.isEmpty()) {
+                return own;
+            }
+            all = all.and(own.get());
         }
-        Variable tested = names.one(name);
-        if (hasLevels(tested)
-                || !(names.beside(tested, call.operand(1 - side)).op() instanceof RowOp.Constant(Matrix value))
-                || !cutsOf(tested).orElse(List.of()).contains(value.get(0, 0))) {
-            return false;
+        return Optional.of(all);
+    }
+
+    /** The datasets that have the same borrowers as this one. */
+    List<Holding> beside(DatasetName dataset) {
+        return holdings.values().stream()
+                .filter(other -> other.keys().equals(holdings.get(dataset).keys()))
+                .toList();
+    }
+
+    /** All the columns of a dataset's borrowers, those with declared segments first. */
+    List<StoredColumn> columnsBeside(DatasetName dataset) {
+        return beside(dataset).stream()
+                .flatMap(StoredColumn::allOf)
+                .sorted(Comparator.comparing(column -> cutsOf(column).isEmpty()))
+                .toList();
+    }
+
+    /** Equal for policies that declare the same segments of the same datasets. */
+    Lineage lineage() {
+        return Lineage.of("segments")
+                .add(holdings.keySet().toString())
+                .add(policy.segments().toString())
+                .build();
+    }
+
+    /** Every combination of all that are declared for a dataset's borrowers. */
+    Parts allBeside(DatasetName dataset) {
+        return beside(dataset).stream()
+                .flatMap(StoredColumn::allOf)
+                .flatMap(column -> segmentsOf(column).stream())
+                .reduce(Parts.ONE, Parts::and);
+    }
+
+    /** Of a stored column's gaps, or of its comparison with a declared cut. */
+    private Optional<Parts> ofTest(RecipeColumn test) {
+        if (test.step().op().equals(new RowOp.Unary(UnaryOp.IS_NAN))) {
+            return stored(test.inputs().getFirst()).flatMap(this::segmentsOf);
         }
-        note(tested);
-        if (!(side == 0 ? call.isCallOf("<", ">=") : call.isCallOf(">", "<="))) {
-            // The rows on the cut itself become a segment.
-            starts.get(tested).add(Math.nextUp(value.get(0, 0)));
-        }
-        return true;
-    }
-
-    private boolean noteFold(RowExpr recipe) {
-        RowOp.RandomFold fold = (RowOp.RandomFold) recipe.op();
-        folds.add(recipe);
-        return ofCohort && fold.count() <= MOST_FOLDS && policy.foldSeeds().contains(fold.seed());
-    }
-
-    private boolean note(Variable tested) {
-        Optional<List<Double>> cuts = cutsOf(tested);
-        SortedSet<Double> own = starts.computeIfAbsent(tested, _ -> new TreeSet<>(cuts.orElse(List.of())));
-        IntStream.rangeClosed(2, tested.column().levels().size()).forEach(code -> own.add((double) code));
-        if (tested.column().kind() == Column.Kind.BOOLEAN) {
-            own.add(1.0);
-        }
-        return cuts.isPresent() || (!ofCohort && hasLevels(tested));
-    }
-
-    private Optional<List<Double>> cutsOf(Variable tested) {
-        return policy.cutsOf(
-                sourceOf(tested.recipe()).dataset(), tested.column().name());
-    }
-
-    static boolean hasLevels(Variable tested) {
-        return tested.column().kind() == Column.Kind.TEXT || tested.column().kind() == Column.Kind.BOOLEAN;
-    }
-
-    static RowOp.Source sourceOf(RowExpr recipe) {
-        return recipe.op() instanceof RowOp.Source source ? source : sourceOf(recipe.input(0));
-    }
-
-    /**
-     * Counts the parts, of which the gate wants each to be empty or above its threshold. A cohort's parts must also leave
-     * each fold far more rows than the dataset has columns, since X'X of fewer gives any cell of a row from the others.
-     */
-    Optional<Probe> probe() {
-        List<RowExpr> cutters = new ArrayList<>(folds);
-        starts.keySet().forEach(tested -> cutters.add(tested.recipe()));
-        if (cutters.isEmpty()) {
+        boolean rising = test.is(BinaryOp.LESS) || test.is(BinaryOp.GREATER_OR_EQUAL);
+        boolean falling = test.is(BinaryOp.GREATER) || test.is(BinaryOp.LESS_OR_EQUAL);
+        if (!(rising || falling || test.is(BinaryOp.EQUAL) || test.is(BinaryOp.NOT_EQUAL))) {
             return Optional.empty();
         }
-        RowOp.Source source = sourceOf(cutters.getFirst());
-        double least = ofCohort ? (2.0 * source.cols() + 10) * parts().foldCombinations() : 0;
-        return Optional.of(new Probe(
-                new Fragment.Sums(Cohort.allOf(source.dataset()), indicators()),
-                (long) least,
-                ofCohort ? Refusal.SMALL_SEGMENT : Refusal.FEW_ROWS_DIFFER));
+        return ofComparison(test.inputs(), rising)
+                .or(() -> ofComparison(test.inputs().reversed(), falling));
     }
 
-    /** A 0/1 column for each part. A column's missing cells are its last segment. */
-    private RowExpr indicators() {
-        double count =
-                starts.values().stream().mapToDouble(cuts -> cuts.size() + 2).reduce(1, (a, b) -> a * b);
-        Denial.unless(count <= MOST_PARTS, Refusal.SMALL_SEGMENT);
-        int width = (int) count;
-        List<RowExpr> tests = new ArrayList<>();
-        int period = 1;
-        for (Map.Entry<Variable, SortedSet<Double>> column : starts.entrySet()) {
-            List<Double> edges = new ArrayList<>(column.getValue());
-            edges.addFirst(Double.NEGATIVE_INFINITY);
-            edges.addAll(List.of(Double.NaN, Double.NaN));
-            int segments = edges.size() - 1;
-            int stride = period;
-            RowExpr value = column.getKey().recipe();
-            RowExpr from = row(width, part -> edges.get(part / stride % segments));
-            RowExpr next = row(width, part -> edges.get(part / stride % segments + 1));
-            RowExpr isLast = row(width, part -> part / stride % segments == segments - 1 ? 1 : 0);
-            tests.add(value.zip(BinaryOp.GREATER_OR_EQUAL, from)
-                    .zip(
-                            BinaryOp.AND,
-                            value.zip(BinaryOp.GREATER_OR_EQUAL, next).map(UnaryOp.NOT))
-                    .zip(BinaryOp.OR, value.map(UnaryOp.IS_NAN).zip(BinaryOp.AND, isLast)));
-            period *= segments;
+    /** @param startsAtCut if not, the rows on the cut itself become a segment */
+    private Optional<Parts> ofComparison(List<RecipeColumn> sides, boolean startsAtCut) {
+        if (!(sides.getLast().step().op() instanceof RowOp.Constant(Matrix row))) {
+            return Optional.empty();
         }
-        return tests.stream()
-                .reduce((one, other) -> one.zip(BinaryOp.AND, other))
-                .orElse(RowExpr.ONE);
+        double cut = row.get(0, sides.getLast().index());
+        return stored(sides.getFirst())
+                .filter(column -> !hasLevels(declarationOf(column))
+                        && cutsOf(column).orElse(List.of()).contains(cut))
+                .flatMap(column ->
+                        segmentsOf(column).map(Parts.of(column, List.of(startsAtCut ? cut : Math.nextUp(cut)))::and));
     }
 
-    private static RowExpr row(int width, IntToDoubleFunction cell) {
-        return RowExpr.constant(
-                Matrix.row(IntStream.range(0, width).mapToDouble(cell).toArray()));
+    /** Folds follow from the keys, so each has one recipe whichever column it is drawn beside. */
+    private Optional<Parts> foldsOf(RowOp.RandomFold fold, RowExpr recipe) {
+        return recipe.datasets().stream()
+                .filter(dataset -> holdings.containsKey(dataset)
+                        && ofCohort
+                        && fold.count() <= MOST_FOLDS
+                        && policy.foldSeeds().contains(fold.seed()))
+                .flatMap(dataset -> StoredColumn.allOf(beside(dataset).getFirst()))
+                .findFirst()
+                .map(first -> Parts.ofFolds(RowExpr.of(fold, List.of(first.recipe()))));
+    }
+
+    private Optional<Parts> segmentsOf(StoredColumn stored) {
+        Column column = declarationOf(stored);
+        Optional<List<Double>> cuts = cutsOf(stored);
+        if (cuts.isEmpty() && (ofCohort || !hasLevels(column))) {
+            return Optional.empty();
+        }
+        List<Double> starts = new ArrayList<>(cuts.orElse(List.of()));
+        IntStream.rangeClosed(2, column.levels().size()).forEach(code -> starts.add((double) code));
+        if (column.kind() == Column.Kind.BOOLEAN) {
+            starts.add(1.0);
+        }
+        return Optional.of(Parts.of(stored, starts));
+    }
+
+    private Optional<StoredColumn> stored(RecipeColumn column) {
+        return column.step().op() instanceof RowOp.Source source && holdings.containsKey(source.dataset())
+                ? Optional.of(new StoredColumn(source, column.index()))
+                : Optional.empty();
+    }
+
+    private Optional<List<Double>> cutsOf(StoredColumn column) {
+        return policy.cutsOf(column.dataset(), declarationOf(column).name());
+    }
+
+    private Column declarationOf(StoredColumn column) {
+        return holdings.get(column.dataset()).schema().columns().get(column.index());
+    }
+
+    static boolean hasLevels(Column column) {
+        return column.kind() == Column.Kind.TEXT || column.kind() == Column.Kind.BOOLEAN;
     }
 }

@@ -1,0 +1,49 @@
+package org.larkspur.site.policy;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.RowExpr;
+
+/** The values of some recipes in one block of rows. */
+final class BlockValues {
+    private final Map<RowExpr, Matrix> values;
+    private final int rows;
+    private final Map<Parts, int[]> partsOfRows = new HashMap<>();
+    private final Map<RowExpr, BitSet> nonZero = new HashMap<>();
+
+    BlockValues(Map<RowExpr, Matrix> values, int rows) {
+        this.values = values;
+        this.rows = rows;
+    }
+
+    double[] cellsOf(RowExpr recipe) {
+        return values.get(recipe).values();
+    }
+
+    int[] partsAmong(Parts parts) {
+        return partsOfRows.computeIfAbsent(parts, _ -> parts.of(values, rows));
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    BitSet membersOf(RowSet set) {
+        BitSet members = new BitSet(rows);
+        members.set(0, rows);
+        set.nonZero().forEach(recipe -> members.and(nonZero.computeIfAbsent(recipe, this::findNonZero)));
+        set.zero().forEach(recipe -> members.andNot(nonZero.computeIfAbsent(recipe, this::findNonZero)));
+        return members;
+    }
+
+    private BitSet findNonZero(RowExpr recipe) {
+        double[] cells = cellsOf(recipe);
+        long[] words = new long[Math.ceilDiv(rows, Long.SIZE)];
+        for (int row = 0; row < rows; row++) {
+            words[row / Long.SIZE] |= (cells[row] == 0 ? 0L : 1L) << row;
+        }
+        return BitSet.valueOf(words);
+    }
+}

@@ -1,0 +1,91 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * The ways in which other answers could divide the rows of one sum: into parts, and each of those into old rows and new.
+ *
+ * @param withAllSegments the parts, cut again by every other declared segment if they are cut by any
+ * @param cohort the sum's own parts
+ * @param batches the first row that is new since each earlier version
+ */
+record Division(
+        Snapshot snapshot, Table table, Parts parts, Parts withAllSegments, RowSet cohort, NavigableSet<Long> batches) {
+    /** A test takes about 50 kB for a block. */
+    private static final int RECIPES_AT_ONCE = 128;
+
+    /** A count takes up to 1 kB, as 256 cells of a cross table do. */
+    private static final int COUNTS_AT_ONCE = 1 << 13;
+
+    Division ofAllParts() {
+        return new Division(snapshot, table, parts, withAllSegments, RowSet.ALL, batches);
+    }
+
+    Lineage lineage() {
+        return cohort.nameWithin(Lineage.of("division")
+                .add(parts.lineage())
+                .add(withAllSegments.lineage())
+                .add(batches.toString())
+                .build());
+    }
+
+    /** @param partsHeld a set that has enough rows in so many parts needs no more reading, and most soon have */
+    void count(List<PartTally> tallies, int partsHeld) {
+        List<PartTally> together = new ArrayList<>();
+        Set<RowExpr> recipes = new HashSet<>();
+        for (PartTally tally : tallies) {
+            if (recipes.size() >= RECIPES_AT_ONCE
+                    || together.size() * (partsHeld + withAllSegments.count() / 256) >= COUNTS_AT_ONCE) {
+                countAndClear(together, partsHeld);
+                recipes.clear();
+            }
+            together.add(tally);
+            tally.set().recipes().forEach(recipes::add);
+        }
+        countAndClear(together, partsHeld);
+    }
+
+    private void countAndClear(List<PartTally> open, int partsHeld) {
+        try (ColumnReader reader = new ColumnReader()) {
+            for (int index = table.blocks() - 1; !open.isEmpty(); index--) {
+                List<RowExpr> recipes = new ArrayList<>(withAllSegments.recipes());
+                recipes.addAll(cohort.nonZero());
+                open.forEach(tally -> tally.set().recipes().forEach(recipes::add));
+                add(reader.values(recipes, snapshot, table, index), (long) index * Table.BLOCK_ROWS, open, partsHeld);
+            }
+        }
+    }
+
+    private void add(BlockValues block, long firstRow, List<PartTally> open, int partsHeld) {
+        for (long end = firstRow + block.rows(); end > firstRow; ) {
+            long start = Math.max(firstRow, Objects.requireNonNullElse(batches.lower(end), 0L));
+            for (PartTally tally : open) {
+                tally.add(block, (int) (start - firstRow), (int) (end - firstRow));
+                if (start == 0 || batches.contains(start)) {
+                    tally.judge(start);
+                }
+            }
+            open.removeIf(tally -> tally.endsAt(start, partsHeld));
+            end = start;
+        }
+    }
+
+    /** For the site's owner alone, since it tells where a few rows are. */
+    String placeOf(PartTally.Thin thin) {
+        return "the %s%d rows of '%s'%s"
+                .formatted(
+                        thin.firstRow() > 0 ? "latest " : "",
+                        table.rows() - thin.firstRow(),
+                        table.holding().dataset(),
+                        parts.equals(Parts.ONE) ? "" : ", where " + parts.nameOf(thin.part(), snapshot));
+    }
+}

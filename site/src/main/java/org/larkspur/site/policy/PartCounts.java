@@ -1,0 +1,112 @@
+package org.larkspur.site.policy;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.DoubleStream;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.gate.Rules;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/** Finds which sets are thin in one table of one version, and remembers that. */
+final class PartCounts {
+    private static final int MOST_PARTS = 1 << 16;
+    private static final int MOST_FINDINGS = 1 << 14;
+
+    /** A column with no more different values than this is a code or a count. */
+    private static final int MOST_CODES = 12;
+
+    /** Bounds the memory of the counts that are under way. */
+    private static final Semaphore READERS =
+            new Semaphore(Math.min(4, Runtime.getRuntime().availableProcessors()), true);
+
+    record Census(int partsHeld, Optional<PartTally.Thin> thin) {}
+
+    private record Question(Lineage subject, int threshold) {}
+
+    private final Map<Question, Census> censuses = new ConcurrentHashMap<>();
+    private final Map<Question, Optional<PartTally.Thin>> findings = new ConcurrentHashMap<>();
+    private final Map<Question, Set<StoredColumn>> nearCopies = new ConcurrentHashMap<>();
+    private final Map<Integer, Boolean> amounts = new ConcurrentHashMap<>();
+
+    /** Whether each part has no rows or so many, in all and since each earlier version. */
+    Census census(Division division, int least) {
+        if (division.withAllSegments().count() > MOST_PARTS) {
+            return new Census(0, Optional.of(new PartTally.Thin(0, 0)));
+        }
+        return withRoom(censuses).computeIfAbsent(new Question(division.lineage(), least), _ -> {
+            PartTally all = new PartTally(RowSet.ALL, division, new Rules(least), 0);
+            count(division, List.of(all), (int) division.parts().mostHeld(division.snapshot()));
+            return new Census(all.partsWithRows(), all.thin());
+        });
+    }
+
+    /** @param sets with the lowest row that must be counted of each */
+    Map<RowSet, PartTally.Thin> thinAmong(Map<RowSet, Long> sets, Division division, Rules rules, int partsHeld) {
+        Lineage context = division.lineage();
+        Map<RowSet, PartTally.Thin> thin = new HashMap<>();
+        Map<Question, PartTally> open = new LinkedHashMap<>();
+        sets.forEach((set, lowestRow) -> {
+            Question question = new Question(set.nameWithin(context), rules.threshold());
+            Optional.ofNullable(findings.get(question))
+                    .ifPresentOrElse(
+                            known -> known.ifPresent(place -> thin.put(set, place)),
+                            () -> open.put(question, new PartTally(set, division, rules, lowestRow)));
+        });
+        if (!open.isEmpty()) {
+            count(division, List.copyOf(open.values()), partsHeld);
+        }
+        open.forEach((question, tally) -> {
+            withRoom(findings).put(question, tally.thin());
+            tally.thin().ifPresent(place -> thin.put(tally.set(), place));
+        });
+        return thin;
+    }
+
+    /** The columns of the table's borrowers that nearly repeat an earlier one. */
+    Set<StoredColumn> nearCopies(Table table, Snapshot snapshot, Segments segments, Rules rules) {
+        return withRoom(nearCopies)
+                .computeIfAbsent(
+                        new Question(segments.lineage(), rules.threshold()),
+                        _ -> new NearCopies(snapshot, rules)
+                                .among(segments.columnsBeside(table.holding().dataset()))
+                                .keySet());
+    }
+
+    boolean isAmount(Table table, int column) {
+        return amounts.computeIfAbsent(column, _ -> {
+            Set<Double> values = new HashSet<>();
+            if (!Segments.hasLevels(table.holding().schema().columns().get(column))
+                    && !table.statistics(column).isFlag(table.rows())) {
+                ColumnReader.readWhile(table, List.of(column), cells -> {
+                    DoubleStream.of(cells.get(column)).forEach(values::add);
+                    return values.size() <= MOST_CODES;
+                });
+            }
+            return values.size() > MOST_CODES;
+        });
+    }
+
+    private static void count(Division division, List<PartTally> tallies, int partsHeld) {
+        READERS.acquireUninterruptibly();
+        try {
+            division.count(tallies, partsHeld);
+        } finally {
+            READERS.release();
+        }
+    }
+
+    private static <T> Map<Question, T> withRoom(Map<Question, T> known) {
+        if (known.size() > MOST_FINDINGS) {
+            known.clear();
+        }
+        return known;
+    }
+}

@@ -1,0 +1,255 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.GateProbe;
+import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the {@link PartRule} to one step. */
+final class PartJudge {
+    private static final Logger LOG = LoggerFactory.getLogger(PartJudge.class);
+
+    /** The sets behind the fragment at one position of the step. */
+    private record Sum(int position, boolean isProbe, Set<RowSet> sets) {}
+
+    private final Snapshot snapshot;
+    private final Segments segments;
+    private final Rules rules;
+    private final Function<Table, PartCounts> counts;
+
+    /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
+    private final Optional<Parts> partsOfJob;
+
+    private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
+    private final Map<DatasetName, Parts> allSegments = new HashMap<>();
+    private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
+
+    PartJudge(
+            Snapshot snapshot,
+            Segments segments,
+            Optional<Set<RowExpr>> conditions,
+            Rules rules,
+            Function<Table, PartCounts> counts) {
+        this.snapshot = snapshot;
+        this.segments = segments;
+        this.rules = rules;
+        this.counts = counts;
+        this.partsOfJob = conditions.map(all -> all.stream()
+                .flatMap(condition -> segments.cutBy(condition).stream())
+                .reduce(Parts.ONE, Parts::and));
+    }
+
+    /**
+     * @param fragments empty where the recipe of a recalled value is not known
+     * @param leaves false at the positions of the sums that the site takes for itself
+     */
+    List<Verdict> overrule(List<Verdict> verdicts, List<Optional<Fragment>> fragments, IntPredicate leaves) {
+        List<Verdict> left = new ArrayList<>(verdicts);
+        Map<Division, List<Sum>> sums = new HashMap<>();
+        for (int i = 0; i < left.size(); i++) {
+            if (left.get(i) instanceof Cleared && fragments.get(i).isEmpty()) {
+                left.set(i, new Verdict.Forgotten());
+            } else if (left.get(i) instanceof Cleared cleared && leaves.test(i)) {
+                Optional<Refusal> objection = collect(i, fragments.get(i).orElseThrow(), cleared.partial(), sums);
+                left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
+            }
+        }
+        sums.forEach((division, own) -> refuseThin(division, own, left));
+        return left;
+    }
+
+    /** Adds the fragment to those whose sets must be counted, unless it is settled without that. */
+    private Optional<Refusal> collect(
+            int position, Fragment fragment, Partial released, Map<Division, List<Sum>> sums) {
+        List<RowExpr> filters = new ArrayList<>(conjunctsOf(fragment.cohort()));
+        Set<RowExpr> cohort =
+                filters.stream().filter(filter -> cutBy(filter).isPresent()).collect(Collectors.toSet());
+        filters.removeIf(filter -> cohort.contains(filter) || filter.op() instanceof RowOp.HeldBy);
+        Parts own = cohort.stream().map(filter -> cutBy(filter).orElseThrow()).reduce(Parts.ONE, Parts::and);
+        Division finest = divisionOf(fragment, partsOfJob.orElse(own), Set.of());
+        Optional<PartTally.Thin> small = censusOf(finest).thin().filter(thin -> isDenied(finest, thin));
+        if (small.isPresent()) {
+            return Optional.of(small.get().firstRow() > 0 ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
+        }
+        GateProbe.Reach reach = GateProbe.reachOf(fragment).orElse(GateProbe.Reach.COHORT);
+        Division division = divisionOf(fragment, reach == GateProbe.Reach.JOB ? finest.parts() : own, cohort);
+        boolean isDivided =
+                !division.parts().equals(Parts.ONE) || !division.batches().isEmpty();
+        List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
+        if (confirmsBound(fragment, released, division.table())) {
+            return Optional.empty();
+        } else if (readsNearCopy(fragment, filters)) {
+            return Optional.of(Refusal.NEAR_COPY);
+        } else if (reach == GateProbe.Reach.SITE
+                || (!isDivided
+                        && (GateProbe.is(fragment)
+                                || steps.stream().noneMatch(step -> step.op().isLogical())))) {
+            return Optional.empty();
+        }
+        Set<RowSet> sets = new SummedSets(fragment, filters, snapshot, this::isAmount).behind(released);
+        sets.removeIf(set -> lowestRowOf(set, division) == division.table().rows());
+        if (lacksRecipe(steps)
+                && sets.removeIf(
+                        set -> lacksRecipe(RowExpr.inputsFirst(set.recipes().toList())))
+                && isDivided) {
+            return Optional.of(Refusal.TOO_LARGE);
+        }
+        sums.computeIfAbsent(division, _ -> new ArrayList<>()).add(new Sum(position, GateProbe.is(fragment), sets));
+        return Optional.empty();
+    }
+
+    private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {
+        Map<RowSet, Long> sets = new LinkedHashMap<>();
+        sums.forEach(sum -> sum.sets.forEach(set -> sets.put(set, lowestRowOf(set, division))));
+        Map<RowSet, PartTally.Thin> thin = counts.apply(division.table())
+                .thinAmong(
+                        sets, division, rules, censusOf(division.ofAllParts()).partsHeld());
+        Set<String> places = new TreeSet<>();
+        for (Sum sum : sums) {
+            sum.sets.stream()
+                    .filter(thin::containsKey)
+                    .findFirst()
+                    .map(thin::get)
+                    .ifPresent(place -> {
+                        verdicts.set(sum.position, new Verdict.Refused(refusalOf(place, division)));
+                        if (!sum.isProbe) {
+                            places.add(division.placeOf(place));
+                        }
+                    });
+        }
+        places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
+    }
+
+    private static Refusal refusalOf(PartTally.Thin thin, Division division) {
+        if (thin.firstRow() > 0) {
+            return Refusal.FEW_NEW_ROWS;
+        }
+        return division.parts().equals(Parts.ONE) ? Refusal.NEARLY_CONSTANT : Refusal.FEW_ROWS_IN_SEGMENT;
+    }
+
+    /**
+     * The gate has judged all the rows of an uncut cohort together. But it takes the zeros outside a bin for values, and so
+     * misses an amount that is the same in all but a few of the bin's rows.
+     */
+    private static long lowestRowOf(RowSet set, Division division) {
+        boolean isAmountInBin = set.summed().isPresent()
+                && set.nonZero().size() + set.zero().size() == 1
+                && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
+        if (isAmountInBin || !division.parts().equals(Parts.ONE)) {
+            return 0;
+        }
+        return division.batches().isEmpty()
+                ? division.table().rows()
+                : division.batches().getFirst();
+    }
+
+    /** Jobs can piece X'X together, so all the columns of these borrowers count, whichever of them this job reads. */
+    private PartCounts.Census censusOf(Division division) {
+        return censuses.computeIfAbsent(division, _ -> {
+            int columns = segments.beside(division.table().holding().dataset()).stream()
+                    .mapToInt(holding -> holding.schema().size())
+                    .sum();
+            PartCounts.Census census = counts.apply(division.table()).census(division, rules.leastPart(columns));
+            census.thin()
+                    .filter(thin -> isDenied(division, thin))
+                    .ifPresent(thin -> LOG.info(
+                            "A job is denied, since a part needs {} rows, and there are fewer among {}",
+                            rules.leastPart(columns),
+                            division.placeOf(thin)));
+            return census;
+        });
+    }
+
+    /** A whole table needs only the threshold. */
+    private static boolean isDenied(Division division, PartTally.Thin thin) {
+        return thin.firstRow() > 0 || !division.parts().equals(Parts.ONE);
+    }
+
+    private Division divisionOf(Fragment fragment, Parts parts, Set<RowExpr> cohort) {
+        DatasetName base = fragment.cohort().base();
+        Table table = snapshot.tables().get(base);
+        NavigableSet<Long> batches = Stream.concat(Stream.of(base), RowExpr.datasetsOf(fragment.roots()).stream())
+                .flatMap(dataset -> snapshot.tables().get(dataset).earlierSizes().stream())
+                .filter(size -> size > 0 && table.rows() - size >= SitePolicy.LEAST_THRESHOLD)
+                .collect(Collectors.toCollection(TreeSet::new));
+        Parts own = parts.within(
+                segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet()));
+        Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
+        return new Division(snapshot, table, own, all, RowSet.where(cohort), batches);
+    }
+
+    /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */
+    private Optional<Parts> cutBy(RowExpr filter) {
+        return cuts.computeIfAbsent(
+                filter,
+                _ -> segments.cutBy(filter)
+                        .filter(own ->
+                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all))));
+    }
+
+    private static List<RowExpr> conjunctsOf(Cohort cohort) {
+        List<RecipeColumn> filters = cohort.filters().stream()
+                .map(filter -> RecipeColumn.of(filter, 0))
+                .toList();
+        return RecipeColumn.beneath(filters, step -> !step.is(BinaryOp.AND)).stream()
+                .filter(step -> !step.is(BinaryOp.AND))
+                .map(RecipeColumn::recipe)
+                .toList();
+    }
+
+    /** It then counts the whole cohort, and to look for an exception would take a pass over every column. */
+    private static boolean confirmsBound(Fragment fragment, Partial released, Table table) {
+        return Bound.countedBy(fragment).isPresent() && Bound.isConfirmedBy(((Cells) released).values(), table.rows());
+    }
+
+    private boolean readsNearCopy(Fragment fragment, List<RowExpr> filters) {
+        Table first = snapshot.tables()
+                .get(segments.beside(fragment.cohort().base()).getFirst().dataset());
+        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
+        if (copies.isEmpty()) {
+            return false;
+        }
+        List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
+                .flatMap(RecipeColumn::allOf)
+                .toList();
+        Set<RecipeColumn> read = RecipeColumn.beneath(roots, _ -> false);
+        return copies.stream().anyMatch(copy -> read.contains(RecipeColumn.of(copy.recipe(), 0)));
+    }
+
+    private static boolean lacksRecipe(List<RowExpr> steps) {
+        return steps.stream().anyMatch(step -> step.op() instanceof RowOp.Recall);
+    }
+
+    private boolean isAmount(StoredColumn column) {
+        Table table = column.tableIn(snapshot);
+        return counts.apply(table).isAmount(table, column.index());
+    }
+}

@@ -1,0 +1,43 @@
+package org.larkspur.site.policy;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * Rows that a sum tells apart from the others. Each recipe has one column.
+ *
+ * @param nonZero these are other than zero in each of its rows
+ * @param zero and these are zero
+ * @param summed a column that is summed over the set, and so must not have one value in all but a few of its rows
+ */
+record RowSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed) {
+    static final RowSet ALL = where(Set.of());
+
+    static RowSet where(Set<RowExpr> nonZero) {
+        return new RowSet(nonZero, Set.of(), Optional.empty());
+    }
+
+    static RowSet outside(Set<RowExpr> zero) {
+        return new RowSet(Set.of(), zero, Optional.empty());
+    }
+
+    RowSet summing(RowExpr column) {
+        return new RowSet(nonZero, zero, Optional.of(column));
+    }
+
+    Stream<RowExpr> recipes() {
+        return Stream.of(nonZero.stream(), zero.stream(), summed.stream()).flatMap(some -> some);
+    }
+
+    /** A name that keeps none of the recipes alive. */
+    Lineage nameWithin(Lineage context) {
+        Lineage.Builder name =
+                Lineage.of("row set").add(context).add(nonZero.size()).add(zero.size());
+        Stream.of(nonZero.stream(), zero.stream(), summed.stream())
+                .forEach(some -> some.map(RowExpr::lineage).sorted().forEach(name::add));
+        return name.build();
+    }
+}

@@ -1,0 +1,54 @@
+package org.larkspur.site.policy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/** One column of a dataset, however a recipe spells it. */
+record StoredColumn(RowOp.Source source, int index) implements Comparable<StoredColumn> {
+    /** Empty unless the recipe only picks one stored column. */
+    static Optional<StoredColumn> of(RowExpr recipe) {
+        RecipeColumn picked = RecipeColumn.of(recipe, 0);
+        return recipe.cols() == 1 && picked.step().op() instanceof RowOp.Source source
+                ? Optional.of(new StoredColumn(source, picked.index()))
+                : Optional.empty();
+    }
+
+    static Stream<StoredColumn> allOf(Holding holding) {
+        RowOp.Source source =
+                new RowOp.Source(holding.dataset(), holding.schema().size());
+        return IntStream.range(0, source.cols()).mapToObj(index -> new StoredColumn(source, index));
+    }
+
+    DatasetName dataset() {
+        return source.dataset();
+    }
+
+    RowExpr recipe() {
+        return RowExpr.of(source, List.of()).column(index);
+    }
+
+    Table tableIn(Snapshot snapshot) {
+        return snapshot.tables().get(dataset());
+    }
+
+    Column declarationIn(Snapshot snapshot) {
+        return tableIn(snapshot).holding().schema().columns().get(index);
+    }
+
+    @Override
+    public int compareTo(StoredColumn other) {
+        return Comparator.comparing(StoredColumn::dataset)
+                .thenComparingInt(StoredColumn::index)
+                .compare(this, other);
+    }
+}

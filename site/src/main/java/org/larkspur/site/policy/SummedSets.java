@@ -1,0 +1,241 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.GateProbe;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowFold;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.filter.Exemptions;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * Reads from a fragment which sets of rows its cells tell apart. For {@code sum((age > 30) * arrears)} they are the rows on
+ * each side of the test, those with arrears, and those with arrears on each side.
+ *
+ * <p>A cell's <i>factors</i> are the tests and stored columns whose product it is. They are found through shifts, scales and
+ * curves of one value, since an analyst can undo those. Any other test or column in a cell counts by itself.
+ */
+final class SummedSets {
+    /** Far more steps than lie between a cell and its factors, unless a loop has carried it. */
+    private static final int DEEPEST_FACTOR = 128;
+
+    private final Fragment fragment;
+    private final Snapshot snapshot;
+    private final Predicate<StoredColumn> isAmount;
+    private final List<RecipeColumn> filters;
+    private final Set<RowExpr> joints;
+
+    /** Nothing for a constant. */
+    private final Map<RecipeColumn, Optional<Set<RowExpr>>> factors = new HashMap<>();
+
+    private final Set<RowSet> sets = new LinkedHashSet<>();
+
+    /**
+     * @param fragment without kept values or perturbed steps
+     * @param filters those of its cohort that may divide a part
+     * @param isAmount whether a column has many values, so that one of them may be a borrower's own
+     */
+    SummedSets(Fragment fragment, List<RowExpr> filters, Snapshot snapshot, Predicate<StoredColumn> isAmount) {
+        this.fragment = fragment instanceof Fragment.KeptGramProduct product ? product.asCross() : fragment;
+        this.filters =
+                filters.stream().map(filter -> RecipeColumn.of(filter, 0)).toList();
+        this.snapshot = snapshot;
+        this.isAmount = isAmount;
+        this.joints = Exemptions.jointsIn(this.fragment.operands());
+    }
+
+    /** @param released what the gate has cleared, in which some cells of a table may be withheld */
+    Set<RowSet> behind(Partial released) {
+        List<RowExpr> operands = fragment.operands();
+        List<RecipeColumn> left = columnsOf(operands.getFirst());
+        List<RecipeColumn> right = columnsOf(RowExpr.ONE);
+        List<RecipeColumn> common = new ArrayList<>(filters);
+        if (GateProbe.is(fragment)) {
+            // It sends no count, and so tells nothing of the rows that it leaves out.
+            return new HashSet<>(Set.of(RowSet.where(union(productOf(left, 0), productOf(common, 0)))));
+        }
+        List<RecipeColumn> others = new ArrayList<>();
+        switch (fragment) {
+            case Fragment.Sums _ -> {}
+            // Enough of the site's rows share any other extreme, and no difference of two gives a sum.
+            case Fragment.Extremes _ -> left.removeIf(column -> !isTest(column));
+            case Fragment.Cross _, Fragment.KeptGramProduct _ -> right = columnsOf(operands.get(1));
+            case Fragment.Moments moments -> {
+                Matrix cells = ((MomentTable) released).cells();
+                left = releasedOf(moments.left(), row -> !Double.isNaN(cells.get(row, cells.cols() - 1)));
+                right = releasedOf(moments.right(), col -> !Double.isNaN(cells.get(cells.rows() - 1, col)));
+                common.addAll(columnsOf(moments.weight()));
+            }
+            case Fragment.Curvature curvature -> common.addAll(columnsOf(curvature.weight()));
+            case Fragment.LogisticPath path -> {
+                common.addAll(columnsOf(path.weight()));
+                others.addAll(columnsOf(RowExpr.concat(List.of(path.label(), path.offset()))));
+            }
+        }
+        Stream.of(left, right, common).forEach(others::addAll);
+        addEachAlone(others);
+        addProducts(left, right, productOf(common, 0));
+        return sets;
+    }
+
+    private void addEachAlone(List<RecipeColumn> roots) {
+        Map<Set<RecipeColumn>, Set<RowExpr>> testsOfColumns = new HashMap<>();
+        for (RecipeColumn column : RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column))) {
+            if (isTest(column)) {
+                Set<RowExpr> test = Set.of(column.recipe());
+                sets.addAll(List.of(RowSet.where(test), RowSet.outside(test)));
+                Set<RecipeColumn> read = RecipeColumn.beneath(List.of(column), _ -> false);
+                read.removeIf(step -> !isStored(step));
+                testsOfColumns.computeIfAbsent(read, _ -> new HashSet<>()).addAll(test);
+            } else if (isStored(column)) {
+                addProduct(Set.of(column.recipe()));
+            } else if (isFilled(column)) {
+                factorsOf(column, 0).ifPresent(this::addProduct);
+            }
+        }
+        // The bin that a one-hot encoding leaves out follows from the others.
+        testsOfColumns.values().forEach(tests -> sets.add(RowSet.outside(tests)));
+    }
+
+    private void addProducts(List<RecipeColumn> left, List<RecipeColumn> right, Set<RowExpr> common) {
+        List<Set<RowExpr>> across = distinctFactorsOf(right);
+        List<Set<RowExpr>> selecting = across.stream().filter(this::selects).toList();
+        across.forEach(other -> addProduct(union(other, common)));
+        for (Set<RowExpr> one : distinctFactorsOf(left)) {
+            Set<RowExpr> own = union(one, common);
+            addProduct(own);
+            (selects(one) ? across : selecting).forEach(other -> addProduct(union(own, other)));
+        }
+    }
+
+    private List<Set<RowExpr>> distinctFactorsOf(List<RecipeColumn> side) {
+        return side.stream()
+                .flatMap(column -> factorsOf(column, 0).stream())
+                .distinct()
+                .toList();
+    }
+
+    private void addProduct(Set<RowExpr> product) {
+        Set<RowExpr> selecting = product.stream().filter(this::mayBeZero).collect(Collectors.toSet());
+        sets.add(RowSet.where(selecting));
+        for (RowExpr factor : product) {
+            Set<RowExpr> others = new HashSet<>(selecting);
+            others.remove(factor);
+            if (StoredColumn.of(factor)
+                    .filter(stored -> others.isEmpty() || isAmount.test(stored))
+                    .isPresent()) {
+                sets.add(RowSet.where(others).summing(factor));
+                if (others.size() == 1) {
+                    sets.add(RowSet.outside(others).summing(factor));
+                }
+            }
+        }
+    }
+
+    private boolean selects(Set<RowExpr> product) {
+        return product.stream().anyMatch(this::mayBeZero);
+    }
+
+    private boolean mayBeZero(RowExpr factor) {
+        return StoredColumn.of(factor).stream().allMatch(stored -> {
+            Table table = stored.tableIn(snapshot);
+            return table.statistics(stored.index()).nonZero() < table.rows();
+        });
+    }
+
+    private Optional<Set<RowExpr>> factorsOf(RecipeColumn column, int depth) {
+        if (!factors.containsKey(column)) {
+            factors.put(column, depth < DEEPEST_FACTOR ? findFactors(column, depth + 1) : Optional.of(Set.of()));
+        }
+        return factors.get(column);
+    }
+
+    private Optional<Set<RowExpr>> findFactors(RecipeColumn column, int depth) {
+        if (isTest(column) || isStored(column)) {
+            return Optional.of(Set.of(column.recipe()));
+        }
+        List<RecipeColumn> inputs = column.inputs();
+        if (isFilled(column)) {
+            return factorsOf(inputs.getLast(), depth);
+        }
+        List<Set<RowExpr>> varying = new ArrayList<>();
+        for (RecipeColumn input : inputs) {
+            factorsOf(input, depth).ifPresent(varying::add);
+        }
+        boolean chooses = column.step().op() instanceof RowOp.Choose;
+        if (varying.isEmpty()) {
+            return column.step().op() instanceof RowOp.Recall ? Optional.of(Set.of()) : Optional.empty();
+        } else if (column.is(BinaryOp.MULTIPLY) || (chooses && varying.size() < 3)) {
+            return Optional.of(productOf(inputs, depth));
+        }
+        boolean followsFirst =
+                chooses || column.is(BinaryOp.DIVIDE) || varying.stream().allMatch(varying.getFirst()::equals);
+        return Optional.of(followsFirst ? varying.getFirst() : Set.of());
+    }
+
+    private Set<RowExpr> productOf(List<RecipeColumn> columns, int depth) {
+        Set<RowExpr> all = new HashSet<>();
+        columns.forEach(column -> factorsOf(column, depth).ifPresent(all::addAll));
+        return all;
+    }
+
+    /** As at the gate, a comparison that only joins the pieces of a continuous function is none. */
+    private boolean isTest(RecipeColumn column) {
+        RowExpr step = column.step();
+        boolean ofEveryColumn = step.op() instanceof RowOp.Fold(RowFold function)
+                && (function == RowFold.MIN || function == RowFold.MAX)
+                && step.input(0).op().isLogical();
+        return filters.contains(column) || ofEveryColumn || (step.op().isLogical() && !joints.contains(step));
+    }
+
+    /** As at the gate, a column's gaps may be filled however few they are. */
+    private boolean isFilled(RecipeColumn column) {
+        if (!(column.step().op() instanceof RowOp.Choose)) {
+            return false;
+        }
+        List<RecipeColumn> inputs = column.inputs();
+        return inputs.getFirst().step().op().equals(new RowOp.Unary(UnaryOp.IS_NAN))
+                && inputs.getFirst().inputs().contains(inputs.getLast())
+                && inputs.get(1).step().op() instanceof RowOp.Constant
+                && RecipeColumn.beneath(List.of(inputs.getLast()), this::isTest).stream()
+                        .noneMatch(this::isTest);
+    }
+
+    private static boolean isStored(RecipeColumn column) {
+        return column.step().op() instanceof RowOp.Source;
+    }
+
+    private static List<RecipeColumn> columnsOf(RowExpr recipe) {
+        return RecipeColumn.allOf(recipe).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static List<RecipeColumn> releasedOf(RowExpr side, IntPredicate isReleased) {
+        return IntStream.range(0, side.cols())
+                .filter(isReleased)
+                .mapToObj(index -> RecipeColumn.of(side, index))
+                .toList();
+    }
+
+    private static Set<RowExpr> union(Set<RowExpr> some, Set<RowExpr> more) {
+        return Stream.concat(some.stream(), more.stream()).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,113 @@
+package org.larkspur.site.policy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Verdict;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+
+/** A store, its gate and the part rule, under a policy that needs approvals. The scripts' own screens are left out. */
+final class GuardedSite implements AutoCloseable {
+    static final DatasetName LOANS = new DatasetName("loans");
+
+    private final Path root;
+    private final List<String> columns;
+    private final PolicyFile policy;
+    private final SiteStore store;
+    private final Evaluator evaluator;
+    private final PartRule rule = new PartRule();
+    private final JobScript script = JobScript.knownBy(Optional.empty());
+
+    /** @param segments the policy's, for the one dataset */
+    GuardedSite(Path root, int threshold, String segments, List<String> columns, SortedMap<Long, double[]> rows)
+            throws IOException {
+        this.root = root;
+        this.columns = columns;
+        this.policy = new PolicyFile(
+                Files.writeString(root.resolve("policy.json"), """
+                {"threshold": %d, "analysts": ["*"], "datasets": ["*"], "scripts": [], "masked_joins_with": [],
+                 "segments": {"loans": {%s}}, "fold_seeds": [7]}
+                """.formatted(threshold, segments)),
+                new LibraryConsent(Optional.empty()));
+        Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
+        this.store = SiteStore.open(
+                new StoreSettings(
+                        new SiteId("north"),
+                        root.resolve("state"),
+                        root.resolve("marks"),
+                        secret,
+                        secret,
+                        () -> threshold,
+                        Duration.ZERO),
+                export(rows));
+        this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
+    }
+
+    RowExpr column(String name) {
+        return RowExpr.source(LOANS, columns.size()).select(columns.indexOf(name));
+    }
+
+    RowExpr test(String name, BinaryOp comparison, double value) {
+        return column(name).zip(comparison, RowExpr.constant(value));
+    }
+
+    void publish(SortedMap<Long, double[]> rows) throws IOException {
+        store.publish(export(rows));
+    }
+
+    Verdict sum(RowExpr terms, RowExpr... filters) {
+        return ask(new Fragment.Sums(new Cohort(LOANS, List.of(filters)), terms));
+    }
+
+    Verdict ask(Fragment fragment, Lineage... retained) {
+        Work work = new Work(List.of(fragment), Set.of(retained));
+        int threshold = policy.current().threshold();
+        CompletableFuture<List<Verdict>> gated = evaluator.evaluate(
+                new AttemptId(new JobId("job"), 1), new AnalystId("ann"), store.current(), threshold, work);
+        return rule.applyTo(gated, work, script, policy.approvals(), store.current(), threshold)
+                .join()
+                .getFirst();
+    }
+
+    String warnings() {
+        return ExposedColumns.warnings(store.current(), policy.current());
+    }
+
+    private Path export(SortedMap<Long, double[]> rows) throws IOException {
+        List<String> lines = new ArrayList<>(List.of("key," + String.join(",", columns)));
+        rows.forEach((key, cells) -> lines.add(DoubleStream.of(cells)
+                .mapToObj(cell -> Double.isNaN(cell) ? "" : Double.toString(cell))
+                .collect(Collectors.joining(",", key + ",", ""))));
+        return Files.write(Files.createTempDirectory(root, "export").resolve("loans.csv"), lines)
+                .getParent();
+    }
+
+    @Override
+    public void close() throws IOException {
+        evaluator.close();
+        store.close();
+    }
+}

@@ -1,0 +1,193 @@
+package org.larkspur.site.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.site.policy.GuardedSite.LOANS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Verdict;
+
+/** The gate would clear every sum here. */
+class PartRuleTest {
+    private static final List<String> COLUMNS = List.of("income", "debt", "short", "other");
+    private static final int INCOME = 0;
+    private static final int DEBT = 1;
+    private static final int SHORT = 2;
+    private static final int OTHER = 3;
+
+    private final Random random = new Random(48);
+    private final SortedMap<Long, double[]> book = new TreeMap<>();
+    private GuardedSite site;
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void close() throws IOException {
+        site.close();
+    }
+
+    @Test
+    void aBinNeedsTheOwnersThresholdInEverySegment() throws IOException {
+        add(0, 8000);
+        open(200, "\"short\": [1]");
+
+        assertCleared(site.sum(incomeWithDebtUnder(10)));
+        assertCleared(site.sum(incomeWithDebtUnder(25), isLong()));
+        assertRefused(site.sum(incomeWithDebtUnder(24), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
+    void aModelsBinsCountBeneathItsScoreAndWhenTheyAreKept() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        for (int edge : List.of(10, 50)) {
+            RowExpr error = site.column("income")
+                    .zip(
+                            BinaryOp.SUBTRACT,
+                            site.test("debt", BinaryOp.LESS, edge).times(Matrix.scalar(300)));
+            Cohort cohort = new Cohort(LOANS, List.of(isLong()));
+            for (RowExpr spelling : List.of(error, error.kept(), error.recalled())) {
+                assertThat(site.ask(new Fragment.Cross(cohort, spelling, spelling), error.lineage())
+                                        .answer()
+                                == Refusal.FEW_ROWS_IN_SEGMENT)
+                        .isEqualTo(edge == 10);
+            }
+        }
+    }
+
+    @Test
+    void aFlagIsSeenThroughItsCentring() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = key % 10 == 3 || key == 0 ? 1 : 0);
+        open(50, "\"short\": [1]");
+        RowExpr terms = site.column("other")
+                .zip(BinaryOp.SUBTRACT, RowExpr.constant(0.1))
+                .zip(BinaryOp.MULTIPLY, site.column("income"));
+
+        assertCleared(site.sum(terms));
+        assertRefused(site.sum(terms, isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+        assertCleared(site.sum(RowExpr.source(LOANS, 4).select(INCOME, OTHER).select(0), isLong()));
+    }
+
+    @Test
+    void aBinWaitsForEnoughNewRows() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        append(3000, 3100);
+        assertCleared(site.sum(incomeWithDebtUnder(50)));
+        assertRefused(site.sum(incomeWithDebtUnder(49)), Refusal.FEW_NEW_ROWS);
+        assertRefused(site.sum(incomeWithDebtUnder(51)), Refusal.FEW_NEW_ROWS);
+
+        append(3100, 3300);
+        assertCleared(site.sum(incomeWithDebtUnder(49)));
+        RowExpr allButOneBin =
+                RowExpr.concat(List.of(site.test("debt", BinaryOp.LESS, 49), site.test("debt", BinaryOp.GREATER, 51)));
+        assertRefused(site.sum(allButOneBin), Refusal.FEW_NEW_ROWS);
+    }
+
+    @Test
+    void aFoldNeedsMoreRowsThanThereAreColumns() throws IOException {
+        LongStream.range(0, 1000)
+                .forEach(key -> book.put(key, random.doubles(80).toArray()));
+        site = new GuardedSite(
+                root, 50, "", IntStream.range(0, 80).mapToObj(col -> "x" + col).toList(), book);
+        IntFunction<RowExpr> firstOf = folds -> RowExpr.of(new RowOp.RandomFold(folds, 7), List.of(site.column("x3")))
+                .zip(BinaryOp.EQUAL, RowExpr.ONE);
+
+        assertCleared(site.sum(site.column("x0"), firstOf.apply(3)));
+        assertRefused(site.sum(site.column("x0"), firstOf.apply(8)), Refusal.SMALL_SEGMENT);
+    }
+
+    @Test
+    void twoSegmentsMayNotNearlyCoincide() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[SHORT] == 1 && key != 0 ? 24 : 60);
+        open(50, "\"short\": [1], \"other\": [36], \"debt\": [50]");
+
+        assertRefused(site.sum(site.column("income"), isLong()), Refusal.SMALL_SEGMENT);
+        assertRefused(site.sum(site.column("income"), site.test("other", BinaryOp.LESS, 36)), Refusal.SMALL_SEGMENT);
+        assertCleared(site.sum(site.column("income"), site.test("debt", BinaryOp.LESS, 50)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"income", "short"})
+    void theLaterOfTwoNearCopiesIsNotSummed(String earlier) throws IOException {
+        add(0, 3000);
+        book.values().forEach(row -> row[OTHER] = earlier.equals("income") ? row[INCOME] : 1 - row[SHORT]);
+        book.get(2991L)[OTHER] = 0;
+        open(50, "");
+
+        assertCleared(site.sum(site.column(earlier)));
+        assertRefused(site.sum(site.column("other")), Refusal.NEAR_COPY);
+        assertThat(site.warnings()).contains("no job can use other, since it says what " + earlier);
+    }
+
+    @Test
+    void aStandardAmountHidesNoExceptionInABin() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[DEBT] >= 80 || key == 1 ? row[INCOME] / 4 : 5000);
+        open(50, "");
+
+        assertRefused(
+                site.sum(site.test("debt", BinaryOp.LESS, 20).zip(BinaryOp.MULTIPLY, site.column("other"))),
+                Refusal.NEARLY_CONSTANT);
+        assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 90).zip(BinaryOp.MULTIPLY, site.column("other"))));
+    }
+
+    /** Each hundred keys have every debt from 0 to 99, and each thousand have a short loan with every debt. */
+    private void add(long from, long to) {
+        LongStream.range(from, to)
+                .forEach(key -> book.put(key, new double[] {
+                    random.nextInt(20_000, 90_000),
+                    (double) ((key + key / 100) % 100),
+                    key % 10 == 0 ? 1 : 0,
+                    random.nextInt(1, 9000)
+                }));
+    }
+
+    private void append(long from, long to) throws IOException {
+        add(from, to);
+        site.publish(book);
+    }
+
+    private void open(int threshold, String segments) throws IOException {
+        site = new GuardedSite(root, threshold, segments, COLUMNS, book);
+    }
+
+    private RowExpr isLong() {
+        return site.test("short", BinaryOp.LESS, 1);
+    }
+
+    private RowExpr incomeWithDebtUnder(int edge) {
+        return site.test("debt", BinaryOp.LESS, edge).zip(BinaryOp.MULTIPLY, site.column("income"));
+    }
+
+    private static void assertCleared(Verdict verdict) {
+        assertThat(verdict).isInstanceOf(Cleared.class);
+    }
+
+    private static void assertRefused(Verdict verdict, Refusal refusal) {
+        assertThat(verdict.answer()).isEqualTo(refusal);
+    }
+}
