@@ -38,6 +38,10 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "a column says what an earlier one says in all but a few rows",
             "Use the earlier column, or leave that site out. 'larkspur publish' names both to the site's owner, who can make them agree or publish only one."),
+    FEW_ROWS_IN_PAIR(
+            ErrorCode.TOO_FEW_ROWS,
+            "a cell of this aggregate mixes an amount that is often 0 with a column that shares only a few rows with it",
+            "Leave out the sparsest amounts, or that site."),
     FINE_FOLDS(
             ErrorCode.TOO_FEW_ROWS,
             "the random folds of this aggregate, taken together, would cut the site's rows into parts of too few",
@@ -142,6 +146,10 @@ public enum Refusal implements Answer {
             ErrorCode.POLICY_DENIED,
             "numbers that would meet the rows, such as coefficients or a fill, were typed in, or come from a job without this site",
             "Fit the model again with this site's rows, and let the fit learn its fills. To use fixed numbers, ask the site's owner to list their formula under 'derived' in the policy."),
+    EXTREME_SCALE(
+            ErrorCode.POLICY_DENIED,
+            "the script scales the rows by more than 1e270, up or down, where underflow or overflow would pick some out",
+            "Rescale the columns, and check the pooled values by which the script multiplies or divides."),
     NOT_ROUND(
             ErrorCode.POLICY_DENIED,
             "a penalty or a share that decides how rows are scored has more than one significant digit, or a power is no multiple of 0.1",

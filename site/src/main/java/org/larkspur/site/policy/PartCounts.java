@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.gate.Rules;
@@ -34,6 +35,7 @@ final class PartCounts {
     private final Map<Question, Census> censuses = new ConcurrentHashMap<>();
     private final Map<Question, Optional<PartTally.Thin>> findings = new ConcurrentHashMap<>();
     private final Map<Question, Set<StoredColumn>> nearCopies = new ConcurrentHashMap<>();
+    private final Map<Question, Set<Set<StoredColumn>>> rarePairs = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> amounts = new ConcurrentHashMap<>();
 
     /** Whether each part has no rows or so many, in all and since each earlier version. */
@@ -78,6 +80,11 @@ final class PartCounts {
                         _ -> new NearCopies(snapshot, rules)
                                 .among(segments.columnsBeside(table.holding().dataset()))
                                 .keySet());
+    }
+
+    Set<Set<StoredColumn>> rarePairs(Segments segments, Rules rules, Supplier<Set<Set<StoredColumn>>> search) {
+        return withRoom(rarePairs)
+                .computeIfAbsent(new Question(segments.lineage(), rules.threshold()), _ -> search.get());
     }
 
     boolean isAmount(Table table, int column) {

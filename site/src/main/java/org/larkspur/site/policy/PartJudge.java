@@ -43,6 +43,7 @@ final class PartJudge {
     private final Snapshot snapshot;
     private final Segments segments;
     private final Rules rules;
+    private final ColumnRule columns;
     private final Function<Table, PartCounts> counts;
 
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
@@ -62,6 +63,7 @@ final class PartJudge {
         this.segments = segments;
         this.rules = rules;
         this.counts = counts;
+        this.columns = new ColumnRule(snapshot, segments, rules, counts);
         this.partsOfJob = conditions.map(all -> all.stream()
                 .flatMap(condition -> segments.cutBy(condition).stream())
                 .reduce(Parts.ONE, Parts::and));
@@ -77,6 +79,13 @@ final class PartJudge {
         for (int i = 0; i < left.size(); i++) {
             if (left.get(i) instanceof Cleared && fragments.get(i).isEmpty()) {
                 left.set(i, new Verdict.Forgotten());
+            } else if (partsOfJob.isEmpty()
+                    && fragments
+                            .get(i)
+                            .filter(own -> Bound.countedBy(own).isEmpty() && Scales.leaveTheRange(own))
+                            .isPresent()) {
+                // Whatever the gate said, since its refusal would tell where the rows lie.
+                left.set(i, new Verdict.Refused(Refusal.EXTREME_SCALE));
             } else if (left.get(i) instanceof Cleared cleared && leaves.test(i)) {
                 Optional<Refusal> objection = collect(i, fragments.get(i).orElseThrow(), cleared.partial(), sums);
                 left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
@@ -106,15 +115,17 @@ final class PartJudge {
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
         if (confirmsBound(fragment, released, division.table())) {
             return Optional.empty();
-        } else if (readsNearCopy(fragment, filters)) {
+        } else if (columns.readsNearCopy(fragment, filters)) {
             return Optional.of(Refusal.NEAR_COPY);
+        } else if (partsOfJob.isEmpty() && columns.mixesRarePair(fragment)) {
+            return Optional.of(Refusal.FEW_ROWS_IN_PAIR);
         } else if (reach == GateProbe.Reach.SITE
                 || (!isDivided
                         && (GateProbe.is(fragment)
                                 || steps.stream().noneMatch(step -> step.op().isLogical())))) {
             return Optional.empty();
         }
-        Set<RowSet> sets = new SummedSets(fragment, filters, snapshot, this::isAmount).behind(released);
+        Set<RowSet> sets = new SummedSets(fragment, filters, snapshot, columns::isAmount).behind(released);
         sets.removeIf(set -> lowestRowOf(set, division) == division.table().rows());
         if (lacksRecipe(steps)
                 && sets.removeIf(
@@ -230,26 +241,7 @@ final class PartJudge {
         return Bound.countedBy(fragment).isPresent() && Bound.isConfirmedBy(((Cells) released).values(), table.rows());
     }
 
-    private boolean readsNearCopy(Fragment fragment, List<RowExpr> filters) {
-        Table first = snapshot.tables()
-                .get(segments.beside(fragment.cohort().base()).getFirst().dataset());
-        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
-        if (copies.isEmpty()) {
-            return false;
-        }
-        List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
-                .flatMap(RecipeColumn::allOf)
-                .toList();
-        Set<RecipeColumn> read = RecipeColumn.beneath(roots, _ -> false);
-        return copies.stream().anyMatch(copy -> read.contains(RecipeColumn.of(copy.recipe(), 0)));
-    }
-
     private static boolean lacksRecipe(List<RowExpr> steps) {
         return steps.stream().anyMatch(step -> step.op() instanceof RowOp.Recall);
-    }
-
-    private boolean isAmount(StoredColumn column) {
-        Table table = column.tableIn(snapshot);
-        return counts.apply(table).isAmount(table, column.index());
     }
 }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -36,6 +37,12 @@ record RecipeColumn(RowExpr step, int index) {
 
     static Stream<RecipeColumn> allOf(RowExpr recipe) {
         return IntStream.range(0, recipe.cols()).mapToObj(index -> of(recipe, index));
+    }
+
+    Optional<StoredColumn> stored() {
+        return step.op() instanceof RowOp.Source source
+                ? Optional.of(new StoredColumn(source, index))
+                : Optional.empty();
     }
 
     RowExpr recipe() {

@@ -139,9 +139,7 @@ final class Segments {
     }
 
     private Optional<StoredColumn> stored(RecipeColumn column) {
-        return column.step().op() instanceof RowOp.Source source && holdings.containsKey(source.dataset())
-                ? Optional.of(new StoredColumn(source, column.index()))
-                : Optional.empty();
+        return column.stored().filter(own -> holdings.containsKey(own.dataset()));
     }
 
     private Optional<List<Double>> cutsOf(StoredColumn column) {

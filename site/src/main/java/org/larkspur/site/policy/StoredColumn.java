@@ -17,10 +17,7 @@ import org.larkspur.site.store.Table;
 record StoredColumn(RowOp.Source source, int index) implements Comparable<StoredColumn> {
     /** Empty unless the recipe only picks one stored column. */
     static Optional<StoredColumn> of(RowExpr recipe) {
-        RecipeColumn picked = RecipeColumn.of(recipe, 0);
-        return recipe.cols() == 1 && picked.step().op() instanceof RowOp.Source source
-                ? Optional.of(new StoredColumn(source, picked.index()))
-                : Optional.empty();
+        return RecipeColumn.of(recipe, 0).stored().filter(_ -> recipe.cols() == 1);
     }
 
     static Stream<StoredColumn> allOf(Holding holding) {
@@ -43,6 +40,10 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
 
     Column declarationIn(Snapshot snapshot) {
         return tableIn(snapshot).holding().schema().columns().get(index);
+    }
+
+    boolean hasZerosIn(Snapshot snapshot) {
+        return tableIn(snapshot).statistics(index).nonZero() < tableIn(snapshot).rows();
     }
 
     @Override

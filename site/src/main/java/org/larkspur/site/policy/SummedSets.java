@@ -25,7 +25,6 @@ import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.filter.Exemptions;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 
 /**
  * Reads from a fragment which sets of rows its cells tell apart. For {@code sum((age > 30) * arrears)} they are the rows on
@@ -156,10 +155,7 @@ final class SummedSets {
     }
 
     private boolean mayBeZero(RowExpr factor) {
-        return StoredColumn.of(factor).stream().allMatch(stored -> {
-            Table table = stored.tableIn(snapshot);
-            return table.statistics(stored.index()).nonZero() < table.rows();
-        });
+        return StoredColumn.of(factor).stream().allMatch(stored -> stored.hasZerosIn(snapshot));
     }
 
     private Optional<Set<RowExpr>> factorsOf(RecipeColumn column, int depth) {

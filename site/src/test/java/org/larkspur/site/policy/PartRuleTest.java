@@ -155,6 +155,32 @@ class PartRuleTest {
         assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 90).zip(BinaryOp.MULTIPLY, site.column("other"))));
     }
 
+    @Test
+    void noWeightsGiveTheRowThatTwoColumnsShare() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] *= key == 0 ? 1 : 1 - row[SHORT]);
+        open(50, "");
+        IntFunction<Fragment> stepWith = column -> new Fragment.Cross(
+                Cohort.allOf(LOANS),
+                site.column("other"),
+                RowExpr.source(LOANS, 4).select(OTHER, column).times(Matrix.column(0.3, 7)));
+
+        assertRefused(site.ask(stepWith.apply(SHORT)), Refusal.FEW_ROWS_IN_PAIR);
+        assertCleared(site.ask(stepWith.apply(DEBT)));
+    }
+
+    @Test
+    void noScaleMakesAThresholdOfAnUnderflow() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        RowExpr once = site.column("income").zip(BinaryOp.DIVIDE, RowExpr.constant(0x1p276));
+        RowExpr twice = once.zip(BinaryOp.DIVIDE, RowExpr.constant(0x1p277));
+
+        assertCleared(site.sum(once.zip(BinaryOp.POWER, RowExpr.constant(2))));
+        assertRefused(site.sum(twice.zip(BinaryOp.POWER, RowExpr.constant(2))), Refusal.EXTREME_SCALE);
+        assertRefused(site.ask(new Fragment.Cross(Cohort.allOf(LOANS), twice, twice)), Refusal.EXTREME_SCALE);
+    }
+
     /** Each hundred keys have every debt from 0 to 99, and each thousand have a short loan with every debt. */
     private void add(long from, long to) {
         LongStream.range(from, to)

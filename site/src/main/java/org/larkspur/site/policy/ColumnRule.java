@@ -1,0 +1,110 @@
+package org.larkspur.site.policy;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.Rules;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/** Refuses a sum of stored columns that differ, or meet, in only a few of the site's rows. */
+record ColumnRule(Snapshot snapshot, Segments segments, Rules rules, Function<Table, PartCounts> counts) {
+    /** @param filters those of its cohort that are no declared segments */
+    boolean readsNearCopy(Fragment fragment, List<RowExpr> filters) {
+        Table first = firstBeside(fragment);
+        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
+        if (copies.isEmpty()) {
+            return false;
+        }
+        List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
+                .flatMap(RecipeColumn::allOf)
+                .toList();
+        return !Collections.disjoint(copies, storedAmong(RecipeColumn.beneath(roots, _ -> false)));
+    }
+
+    /**
+     * Whether one cell is a polynomial in an amount and in another column that share only a few rows. Whoever can move the weights
+     * in {@code t(X) %*% (X %*% w)}, as an analyst does by naming the sites, learns each coefficient and so the sum over those rows.
+     */
+    boolean mixesRarePair(Fragment fragment) {
+        List<RowExpr> sides = switch (fragment) {
+            case Fragment.Sums sums -> List.of(sums.input(), RowExpr.ONE);
+            case Fragment.Cross cross -> cross.operands();
+            case Fragment.KeptGramProduct product -> product.asCross().operands();
+            // The gate withholds such a cell of a table, and the others are no polynomials.
+            case Fragment.Moments _, Fragment.Extremes _, Fragment.LogisticPath _, Fragment.Curvature _ -> List.of();
+        };
+        Table first = firstBeside(fragment);
+        Set<Set<StoredColumn>> pairs =
+                sides.isEmpty() ? Set.of() : counts.apply(first).rarePairs(segments, rules, () -> findRarePairs(first));
+        if (pairs.isEmpty()) {
+            return false;
+        }
+        Set<Set<StoredColumn>> left = variablesOf(sides.getFirst());
+        Set<Set<StoredColumn>> right = variablesOf(sides.getLast());
+        return pairs.stream()
+                .anyMatch(pair -> sharesOf(pair, left).stream()
+                        .anyMatch(some -> sharesOf(pair, right).stream()
+                                .anyMatch(others -> pair.stream()
+                                        .allMatch(column -> some.contains(column) || others.contains(column)))));
+    }
+
+    boolean isAmount(StoredColumn column) {
+        Table table = column.tableIn(snapshot);
+        return counts.apply(table).isAmount(table, column.index());
+    }
+
+    private Set<Set<StoredColumn>> findRarePairs(Table table) {
+        List<StoredColumn> sparse = segments.columnsBeside(table.holding().dataset()).stream()
+                .filter(column -> column.hasZerosIn(snapshot))
+                .toList();
+        Map<RowSet, Long> sets = new LinkedHashMap<>();
+        sparse.stream()
+                .filter(this::isAmount)
+                .forEach(amount -> sparse.stream()
+                        .filter(other -> !other.equals(amount))
+                        .forEach(other -> sets.put(RowSet.where(Set.of(amount.recipe(), other.recipe())), 0L)));
+        Division whole = new Division(snapshot, table, Parts.ONE, Parts.ONE, RowSet.ALL, new TreeSet<>());
+        return counts.apply(table).thinAmong(sets, whole, rules, 1).keySet().stream()
+                .map(set -> set.recipes()
+                        .flatMap(recipe -> StoredColumn.of(recipe).stream())
+                        .collect(Collectors.toSet()))
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<List<StoredColumn>> sharesOf(Set<StoredColumn> pair, Set<Set<StoredColumn>> side) {
+        return side.stream()
+                .map(columns -> pair.stream().filter(columns::contains).toList())
+                .collect(Collectors.toSet());
+    }
+
+    /** For each column of a recipe, the stored columns in which it is a polynomial. */
+    private static Set<Set<StoredColumn>> variablesOf(RowExpr recipe) {
+        Predicate<RecipeColumn> isCurve = column -> column.step().op().isLogical()
+                || (column.step().op() instanceof RowOp.Unary(UnaryOp function) && function != UnaryOp.NEGATE);
+        return RecipeColumn.allOf(recipe)
+                .map(column -> storedAmong(RecipeColumn.beneath(List.of(column), isCurve)))
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<StoredColumn> storedAmong(Set<RecipeColumn> columns) {
+        return columns.stream().flatMap(column -> column.stored().stream()).collect(Collectors.toSet());
+    }
+
+    /** What concerns all the datasets of some borrowers is remembered with the first of them. */
+    private Table firstBeside(Fragment fragment) {
+        return snapshot.tables()
+                .get(segments.beside(fragment.cohort().base()).getFirst().dataset());
+    }
+}

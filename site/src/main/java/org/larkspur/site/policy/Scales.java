@@ -1,0 +1,98 @@
+package org.larkspur.site.policy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * Follows by how much a recipe's constants scale the stored cells. A square that is scaled until it underflows, or overflows, is a
+ * comparison with a threshold that whoever moves the scale can choose. It reads no row.
+ */
+final class Scales {
+    /** Leaves 2^120 for the cells themselves. */
+    private static final int MOST_DOUBLINGS = 900;
+
+    /** Among a step's columns, as powers of two. */
+    private record Scale(double least, double most) {
+        static final Scale NONE = new Scale(0, 0);
+
+        static Scale of(DoubleStream sizes) {
+            var found = sizes.filter(size -> size != 0 && Double.isFinite(size))
+                    .map(Math::getExponent)
+                    .summaryStatistics();
+            return found.getCount() == 0 ? NONE : new Scale(found.getMin(), found.getMax());
+        }
+
+        boolean isExtreme() {
+            return Math.max(-least, most) > MOST_DOUBLINGS;
+        }
+
+        Scale times(Scale other) {
+            return new Scale(least + other.least, most + other.most);
+        }
+
+        Scale toThe(double power) {
+            return new Scale(Math.min(least * power, most * power), Math.max(least * power, most * power));
+        }
+
+        Scale beside(Scale other) {
+            return new Scale(Math.min(least, other.least), Math.max(most, other.most));
+        }
+    }
+
+    private Scales() {}
+
+    static boolean leaveTheRange(Fragment fragment) {
+        Fragment plain = fragment instanceof Fragment.KeptGramProduct product ? product.asCross() : fragment;
+        Map<RowExpr, Scale> scales = new HashMap<>();
+        for (RowExpr step : RowExpr.inputsFirst(plain.roots())) {
+            Scale own = scaleOf(step, scales);
+            if (step.variesByRow() && own.isExtreme()) {
+                return true;
+            }
+            scales.put(step, own);
+        }
+        return plain.operands().stream()
+                .map(scales::get)
+                .reduce(Scale.NONE, Scale::times)
+                .isExtreme();
+    }
+
+    private static Scale scaleOf(RowExpr step, Map<RowExpr, Scale> scales) {
+        List<Scale> inputs = step.inputs().stream().map(scales::get).toList();
+        return switch (step.op()) {
+            case RowOp.Constant(Matrix row) -> Scale.of(DoubleStream.of(row.values()));
+            case RowOp.Product(Matrix factor) ->
+                inputs.getFirst()
+                        .times(Scale.of(IntStream.range(0, factor.cols())
+                                .mapToDouble(col -> IntStream.range(0, factor.rows())
+                                        .mapToDouble(row -> Math.abs(factor.get(row, col)))
+                                        .sum())));
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.MULTIPLY -> inputs.getFirst().times(inputs.getLast());
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.DIVIDE ->
+                inputs.getFirst().times(inputs.getLast().toThe(-1));
+            case RowOp.Binary(BinaryOp function)
+            when function == BinaryOp.POWER && step.input(1).op() instanceof RowOp.Constant(Matrix powers) ->
+                DoubleStream.of(powers.values())
+                        .mapToObj(inputs.getFirst()::toThe)
+                        .reduce(Scale::beside)
+                        .orElseThrow();
+            case RowOp op when op.isLogical() -> Scale.NONE;
+            default ->
+                step.inputs().stream()
+                        .filter(RowExpr::variesByRow)
+                        .map(scales::get)
+                        .reduce(Scale::beside)
+                        .orElse(Scale.NONE);
+        };
+    }
+}
