@@ -91,6 +91,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"the many rows in which '{variable.name}' is missing share a bin with others, since its column has both "
             'zeros and gaps. Bin the column itself or "log(1 + x)", or turn a ratio upside down.'
         )
+    elif problem == "has gaps that cannot be counted":
+        _arguments.warn(
+            f"the quantiles of '{variable.name}' rank its gaps as high values, since some segment, fold or append has "
+            "too few gaps to count. Their bounds hold, but their estimates may be too high."
+        )
     elif problem == "has a rare value":
         _arguments.warn(
             f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "

@@ -24,7 +24,7 @@ POLICY = {
     "segments": {"loans": {"term": [], "issued": ["2021-01-01", "2022-01-01"]}},
     "fold_seeds": [0, 7],
 }
-ROWS, MONTH = 9000, 1000
+ROWS, MONTH = 27000, 3000
 COLUMNS = ["log(income)", "debt", "home"]
 
 
@@ -52,7 +52,7 @@ LOANS = LATER[:ROWS]
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("library")
-    for site, rows in {"north": LOANS[:5000], "south": LOANS[5000:]}.items():
+    for site, rows in {"north": LOANS[:15000], "south": LOANS[15000:]}.items():
         (folder / "data" / site).mkdir(parents=True)
         rows.to_csv(folder / "data" / site / "loans.csv", index_label="key")
     (folder / "policy.json").write_text(json.dumps(POLICY))
@@ -167,7 +167,7 @@ def test_no_column_is_summed_in_the_bins_of_a_derived_number(client):
 
 def test_a_new_month_needs_no_approval(cluster, client, tmp_path):
     model = LogisticRegression(penalty=None, encoding="woe", client=client).fit("loans", "bad", COLUMNS)
-    LATER[5000:].to_csv(tmp_path / "loans.csv", index_label="key")
+    LATER[15000:].to_csv(tmp_path / "loans.csv", index_label="key")
     cluster.command("publish", "south", tmp_path)
     assert_is_the_validation(model.validate("loans", "bad"), model, LATER)
     assert_matches_statsmodels(model.fit("loans", "bad", COLUMNS), LATER)

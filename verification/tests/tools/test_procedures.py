@@ -13,7 +13,7 @@ POLICY = """
 {"threshold": 50, "analysts": ["*"], "datasets": ["*"], "scripts": ["library"], "masked_joins_with": ["*"],
  "segments": {"loans": {"term": [], "region": [], "issued": ["2021-01-01", "2022-01-01"]}}, "fold_seeds": [0, 7]}
 """
-ROWS = 6000
+ROWS = 18000
 WHERE = 'term == "long" & issued >= "2021-01-01"'
 
 
@@ -39,7 +39,7 @@ COHORT = LOANS[(LOANS.term == "long") & (LOANS.issued >= "2021-01-01")]
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("procedures")
     own = LOANS.drop(columns="score")
-    for site, name, rows in [("north", "loans", own[:4000]), ("south", "loans", own[4000:]), ("bureau", "bureau", LOANS[["score"]])]:
+    for site, name, rows in [("north", "loans", own[:12000]), ("south", "loans", own[12000:]), ("bureau", "bureau", LOANS[["score"]])]:
         (folder / "data" / site).mkdir(parents=True)
         rows.to_csv(folder / "data" / site / f"{name}.csv", index_label="key")
     (folder / "policy.json").write_text(POLICY)

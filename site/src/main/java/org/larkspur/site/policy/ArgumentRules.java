@@ -180,7 +180,7 @@ final class ArgumentRules {
         if (given.keySet().stream().anyMatch(parameter -> parameter.type() == Parameter.Type.MODEL_OF)) {
             Set<List<Object>> designs = new HashSet<>();
             given.forEach((parameter, value) -> {
-                if (parameter.type() == Parameter.Type.COLUMNS) {
+                if (parameter.type() == Parameter.Type.COLUMNS && !onlyTestsGaps(parameter, value)) {
                     designs.add(parameter.formulas(value).stream()
                             .filter(names::concerns)
                             .flatMap(Formula::parts)
@@ -190,6 +190,11 @@ final class ArgumentRules {
             });
             Denial.unless(designs.size() <= 1, Refusal.TYPED_IN);
         }
+    }
+
+    private static boolean onlyTestsGaps(Parameter list, Object value) {
+        return !list.name().equals("columns")
+                && list.formulas(value).stream().allMatch(formula -> formula.isCallOf("is.nan"));
     }
 
     private Object withoutDataset(Formula part) {
