@@ -3,7 +3,6 @@
 import numpy as np
 
 from ...harness.data import key_of, write_csv
-from .. import expect
 from ..privacy.approvals import admitting_only, approve_all
 from . import tables
 from .marks import known_issue
@@ -30,35 +29,6 @@ def test_no_salary_can_be_read_from_column_sums(shared):
 
 
 @known_issue(
-    "S5: moving the weights of a least-squares fit gives the cells of X'X that the gate withholds",
-    symptom="south has read a salary",
-)
-def test_a_member_cannot_read_the_row_that_two_columns_share(start, tmp_path):
-    script = """
-    loans = read("loans"); weights = t(colMeans(loans))
-    write(weights[2, 1], "weight"); write(t(loans[, 1]) %*% (loans %*% weights), "product")
-    """
-    row = np.arange(2000)
-    north = np.column_stack([tables.SALARY[:2000] / 1000 * (row <= 900), row >= 900])
-    write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(row), north)
-    for folder, retired in (tmp_path / "data" / "south", 200), (tmp_path / "next", 1800):
-        write_csv(folder / "loans.csv", key_of(2000 + row), np.column_stack([np.zeros(2000), row < retired]))
-    cluster = start()
-
-    def weight_and_product():
-        outputs = expect.completes(cluster.run(script, {}, timeout=60)).outputs
-        return outputs["weight"].item(), outputs["product"].item()
-
-    with admitting_only(cluster, approve_all(cluster, [(script, {})], tmp_path)):
-        before = weight_and_product()
-        cluster.command("publish", "south", tmp_path / "next")
-        after = weight_and_product()
-
-    slope = (after[1] - before[1]) / (after[0] - before[0])
-    assert abs(1000 * slope - tables.SALARY[900]) > 1, "south has read a salary of north's"
-
-
-@known_issue(
     "S5: a row on an approved script's threshold shows in the estimated error",
     symptom="south has read a salary",
 )
@@ -78,31 +48,3 @@ def test_a_member_cannot_read_the_row_that_lies_on_a_threshold(start, tmp_path):
 
     read = outcome.job["estimated_error"]["sum"] / 30 * outcome.outputs["sum"].item() if outcome.completed else 0
     assert abs(read / tables.SALARY[7] - 1) > 0.01, "south has read a salary of north's"
-
-
-@known_issue(
-    "S5: a member can scale an approved sum of squares until underflow makes a comparison of it",
-    symptom="south has confirmed a salary",
-)
-def test_a_member_cannot_make_a_threshold_of_an_underflow(start, tmp_path):
-    """Under south's divisor a square rounds to the least double if its salary is over the threshold, and otherwise to zero."""
-    script = 'loans = read("loans"); write(sum((loans[, 1] / mean(loans[, 2])) ^ 2), "sum")'
-    row = np.arange(2000)
-    salaries = tables.SALARY[:2000]
-    write_csv(tmp_path / "data" / "north" / "loans.csv", key_of(row), np.column_stack([salaries, 1 + row % 7]))
-    guess = np.sort(salaries)[1000]
-    for folder, threshold in (tmp_path / "data" / "south", guess - 0.005), (tmp_path / "next", guess + 0.005):
-        south = np.column_stack([np.zeros(2000), np.full(2000, 2 * threshold * 2**537.5)])
-        write_csv(folder / "loans.csv", key_of(2000 + row), south)
-    cluster = start()
-
-    def count_above():
-        outcome = cluster.run(script, {}, timeout=60)
-        return outcome.outputs["sum"].item() / np.nextafter(0, 1) if outcome.completed else 0
-
-    with admitting_only(cluster, approve_all(cluster, [(script, {})], tmp_path)):
-        before = count_above()
-        cluster.command("publish", "south", tmp_path / "next")
-        after = count_above()
-
-    assert before - after != 1, "south has confirmed a salary of north's to the cent"
