@@ -187,7 +187,7 @@ public final class Coordinators implements AutoCloseable {
         public Instant certifiedUntil = Instant.MAX;
 
         private final Credentials credentials;
-        private Jobs jobs;
+        public Jobs jobs;
         private InheritedJobs inherited;
 
         private Node(String name) {
@@ -223,7 +223,8 @@ public final class Coordinators implements AutoCloseable {
                             _ -> new Catalog(List.of(LOANS)),
                             () -> List.of(lenderHealth),
                             () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of(),
-                            Map::of),
+                            Map::of,
+                            (_, _) -> Sites.Removal.DONE),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
             ledger.start(this);
         }

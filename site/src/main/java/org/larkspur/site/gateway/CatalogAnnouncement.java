@@ -9,6 +9,7 @@ import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;
@@ -39,7 +40,7 @@ record CatalogAnnouncement(
         return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals);
     }
 
-    Announcement announced(LogHead head) {
-        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals);
+    Announcement announced(LogHead head, PublicationState publication) {
+        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals, publication);
     }
 }
