@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.Snapshot;
@@ -28,6 +29,19 @@ record Division(
 
     Division ofAllParts() {
         return new Division(snapshot, table, parts, withAllSegments, RowSet.ALL, batches);
+    }
+
+    /**
+     * Folds are drawn at random and in secret, so how many of a set's new rows fall in one tells nothing of any of them. A count is
+     * therefore judged in the folds and in the batches, but not in both at once.
+     */
+    List<Division> forCounts() {
+        if (parts.folds().isEmpty() || batches.isEmpty()) {
+            return List.of(this);
+        }
+        return List.of(
+                new Division(snapshot, table, parts, withAllSegments, cohort, new TreeSet<>()),
+                new Division(snapshot, table, parts.withoutFolds(), withAllSegments.withoutFolds(), cohort, batches));
     }
 
     Lineage lineage() {

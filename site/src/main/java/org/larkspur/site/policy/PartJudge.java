@@ -38,7 +38,7 @@ final class PartJudge {
     private static final Logger LOG = LoggerFactory.getLogger(PartJudge.class);
 
     /** The sets behind the fragment at one position of the step. */
-    private record Sum(int position, boolean isProbe, Set<RowSet> sets) {}
+    private record Sum(int position, boolean isProbe, List<RowSet> sets) {}
 
     private final Snapshot snapshot;
     private final Segments segments;
@@ -126,15 +126,31 @@ final class PartJudge {
             return Optional.empty();
         }
         Set<RowSet> sets = new SummedSets(fragment, filters, snapshot, columns::isAmount).behind(released);
-        sets.removeIf(set -> lowestRowOf(set, division) == division.table().rows());
         if (lacksRecipe(steps)
                 && sets.removeIf(
                         set -> lacksRecipe(RowExpr.inputsFirst(set.recipes().toList())))
                 && isDivided) {
             return Optional.of(Refusal.TOO_LARGE);
         }
-        sums.computeIfAbsent(division, _ -> new ArrayList<>()).add(new Sum(position, GateProbe.is(fragment), sets));
+        for (Division each :
+                countsRows(fragment) && reach != GateProbe.Reach.JOB ? division.forCounts() : List.of(division)) {
+            List<RowSet> counted = sets.stream()
+                    .filter(set -> lowestRowOf(set, each) < each.table().rows())
+                    .toList();
+            sums.computeIfAbsent(each, _ -> new ArrayList<>()).add(new Sum(position, GateProbe.is(fragment), counted));
+        }
         return Optional.empty();
+    }
+
+    private boolean countsRows(Fragment fragment) {
+        return !(fragment instanceof Fragment.LogisticPath)
+                && fragment.operands().stream()
+                        .flatMap(RecipeColumn::allOf)
+                        .allMatch(column -> column.step().op().isLogical()
+                                || column.step().op() instanceof RowOp.Constant
+                                || column.stored()
+                                        .filter(stored -> stored.isFlagIn(snapshot))
+                                        .isPresent());
     }
 
     private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {

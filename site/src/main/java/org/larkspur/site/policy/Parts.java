@@ -66,6 +66,10 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
                         .toList());
     }
 
+    Parts withoutFolds() {
+        return new Parts(starts, List.of());
+    }
+
     List<RowExpr> recipes() {
         return Stream.concat(starts.keySet().stream().map(StoredColumn::recipe), folds.stream())
                 .toList();

@@ -46,6 +46,10 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
         return tableIn(snapshot).statistics(index).nonZero() < tableIn(snapshot).rows();
     }
 
+    boolean isFlagIn(Snapshot snapshot) {
+        return tableIn(snapshot).statistics(index).isFlag(tableIn(snapshot).rows());
+    }
+
     @Override
     public int compareTo(StoredColumn other) {
         return Comparator.comparing(StoredColumn::dataset)

@@ -107,6 +107,18 @@ class PartRuleTest {
     }
 
     @Test
+    void aFewNewRowsOfAFoldMayBeCountedButNotSummed() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        append(3000, 3600);
+        RowExpr others = RowExpr.of(new RowOp.RandomFold(5, 7), List.of(site.column("debt")))
+                .zip(BinaryOp.NOT_EQUAL, RowExpr.ONE);
+
+        assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 20), others));
+        assertRefused(site.sum(incomeWithDebtUnder(20), others), Refusal.FEW_NEW_ROWS);
+    }
+
+    @Test
     void aFoldNeedsMoreRowsThanThereAreColumns() throws IOException {
         LongStream.range(0, 1000)
                 .forEach(key -> book.put(key, random.doubles(80).toArray()));
