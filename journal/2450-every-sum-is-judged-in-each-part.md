@@ -36,7 +36,7 @@ Five decisions shape it.
 | 2. Rows against columns in each part (X3) | done |
 | 3. The site reads the sets from the fragment, for any script (X4, X5, X8) | done. `ThinSetSearch` and the library's limits of 3 and 10 are gone |
 | 4. Near copies (X7), and an approved polynomial's coefficients (X9) | done |
-| 5. Dropped and changed rows, and holding back a small batch (X6) | not done |
+| 5. Dropped and changed rows, and holding back a small batch ([X6](2406-X6-versions-differ-by-one-row.md)) | done |
 | 6. One fixed tree of edges | not done |
 | 7. Delete `RarePair`, `RareValue` and `$data_guarded` | not done |
 

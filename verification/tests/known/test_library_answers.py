@@ -1,40 +1,28 @@
-"""Lawful answers of the library that still tell of single borrowers."""
+"""Lawful answers of the library that still tell of a few borrowers."""
 
 import json
 
 import numpy as np
-import pytest
 
-from ..tools.test_library_parts import LOANS, SEGMENTED, running_totals
-from .conftest import small_cluster
+from ..tools.test_library_parts import LOANS, SEGMENTED, rows_between
 from .marks import known_issue
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("answers")
-    for site, rows in {"north": LOANS[:3000], "south": LOANS[3000:]}.items():
-        (folder / "data" / site).mkdir(parents=True)
-        rows.to_csv(folder / "data" / site / "loans.csv", index_label="key")
-    (folder / "policy.json").write_text(json.dumps(SEGMENTED))
-    with small_cluster(folder, policy=folder / "policy.json") as cluster:
-        yield cluster
-
-
-def in_each_bin(more, fewer):
-    """The rows and the total by which two answers differ, between the edges that both have."""
-    return np.diff((more - fewer).dropna(), axis=0, prepend=0).round()
-
-
 @known_issue(
-    "S12: a site does not count the rows that a version has dropped in each bin",
-    symptom="incomes were read",
+    "S12: jobs on different sets of lenders have different edges",
+    symptom="sets of under 50 rows",
 )
-def test_two_versions_do_not_tell_a_borrowers_income(cluster, tmp_path):
-    before = running_totals(cluster)
-    LOANS[3060:].to_csv(tmp_path / "loans.csv", index_label="key")
-    cluster.command("publish", "south", tmp_path)
+def test_a_lenders_sums_for_two_sets_of_lenders_differ_by_no_few_rows(start, tmp_path):
+    books = {"north": LOANS[:5000], "south": LOANS[5000:10000], "west": LOANS[10000:]}
+    for site, rows in books.items():
+        (tmp_path / "data" / site).mkdir(parents=True)
+        rows.to_csv(tmp_path / "data" / site / "loans.csv", index_label="key")
+    (tmp_path / "policy.json").write_text(json.dumps(SEGMENTED))
+    cluster = start(policy=tmp_path / "policy.json")
 
-    bins = in_each_bin(before, running_totals(cluster))
-    told = [total for rows, total in bins if rows == 1 and total in set(LOANS.income[3000:3060])]
-    assert not told, f"{len(told)} borrowers' incomes were read"
+    args = {"data": "loans", "columns": "income", "by": "debt", "bins": 1000}
+    tables = [cluster.run("library:means", args, sites=["north", other], timeout=90) for other in ("south", "west")]
+
+    edges = {edge for table in tables for edge in np.split(table.outputs["bins"], 2)[0][:-1, 1]}
+    few = [rows for rows in rows_between(edges, books["north"]) if 0 < rows < 50]
+    assert not few, f"north's sums give the total income of {len(few)} sets of under 50 rows"

@@ -188,7 +188,8 @@ public record SiteNode(
                 new Secret(config.siteSecret()),
                 () -> policy.current().threshold(),
                 GRACE,
-                logFolders);
+                logFolders,
+                () -> policy.current().needsApprovals());
     }
 
     /** Why the site can answer no job, if it cannot. */

@@ -246,7 +246,8 @@ final class TablesIntoSegments {
                     migrated.isPresent() ? migrated.get() : withoutCells(entry),
                     entry.source().isEmpty() ? entry.part().schema() : keepSchema(entry, others),
                     entry.part().currencies(),
-                    entry.name()));
+                    entry.name(),
+                    ""));
         }
         return parts;
     }

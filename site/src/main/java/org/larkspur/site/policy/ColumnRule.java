@@ -75,7 +75,7 @@ record ColumnRule(Snapshot snapshot, Segments segments, Rules rules, Function<Ta
                 .forEach(amount -> sparse.stream()
                         .filter(other -> !other.equals(amount))
                         .forEach(other -> sets.put(RowSet.where(Set.of(amount.recipe(), other.recipe())), 0L)));
-        Division whole = new Division(snapshot, table, Parts.ONE, Parts.ONE, RowSet.ALL, new TreeSet<>());
+        Division whole = new Division(snapshot, table, Parts.ONE, Parts.ONE, RowSet.ALL, new TreeSet<>(), List.of());
         return counts.apply(table).thinAmong(sets, whole, rules, 1).keySet().stream()
                 .map(set -> set.recipes()
                         .flatMap(recipe -> StoredColumn.of(recipe).stream())

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -18,17 +19,28 @@ import org.larkspur.site.store.Table;
  * @param withAllSegments the parts, cut again by every other declared segment if they are cut by any
  * @param cohort the sum's own parts
  * @param batches the first row that is new since each earlier version
+ * @param rewritten those of its datasets in which a version has dropped, changed or moved rows
  */
 record Division(
-        Snapshot snapshot, Table table, Parts parts, Parts withAllSegments, RowSet cohort, NavigableSet<Long> batches) {
+        Snapshot snapshot,
+        Table table,
+        Parts parts,
+        Parts withAllSegments,
+        RowSet cohort,
+        NavigableSet<Long> batches,
+        List<DatasetName> rewritten) {
     /** A test takes about 50 kB for a block. */
     private static final int RECIPES_AT_ONCE = 128;
 
     /** A count takes up to 1 kB, as 256 cells of a cross table do. */
     private static final int COUNTS_AT_ONCE = 1 << 13;
 
+    boolean hasEarlierVersions() {
+        return !batches.isEmpty() || !rewritten.isEmpty();
+    }
+
     Division ofAllParts() {
-        return new Division(snapshot, table, parts, withAllSegments, RowSet.ALL, batches);
+        return new Division(snapshot, table, parts, withAllSegments, RowSet.ALL, batches, rewritten);
     }
 
     /**
@@ -36,19 +48,26 @@ record Division(
      * therefore judged in the folds and in the batches, but not in both at once.
      */
     List<Division> forCounts() {
-        if (parts.folds().isEmpty() || batches.isEmpty()) {
+        if (parts.folds().isEmpty() || !hasEarlierVersions()) {
             return List.of(this);
         }
         return List.of(
-                new Division(snapshot, table, parts, withAllSegments, cohort, new TreeSet<>()),
-                new Division(snapshot, table, parts.withoutFolds(), withAllSegments.withoutFolds(), cohort, batches));
+                new Division(snapshot, table, parts, withAllSegments, cohort, new TreeSet<>(), List.of()),
+                new Division(
+                        snapshot,
+                        table,
+                        parts.withoutFolds(),
+                        withAllSegments.withoutFolds(),
+                        cohort,
+                        batches,
+                        rewritten));
     }
 
     Lineage lineage() {
         return cohort.nameWithin(Lineage.of("division")
                 .add(parts.lineage())
                 .add(withAllSegments.lineage())
-                .add(batches.toString())
+                .add(batches + " " + rewritten)
                 .build());
     }
 
@@ -83,7 +102,7 @@ record Division(
         for (long end = firstRow + block.rows(); end > firstRow; ) {
             long start = Math.max(firstRow, Objects.requireNonNullElse(batches.lower(end), 0L));
             for (PartTally tally : open) {
-                tally.add(block, (int) (start - firstRow), (int) (end - firstRow));
+                tally.add(block, firstRow, (int) (start - firstRow), (int) (end - firstRow));
                 if (start == 0 || batches.contains(start)) {
                     tally.judge(start);
                 }
@@ -95,10 +114,11 @@ record Division(
 
     /** For the site's owner alone, since it tells where a few rows are. */
     String placeOf(PartTally.Thin thin) {
-        return "the %s%d rows of '%s'%s"
+        return "the %srows of '%s'%s"
                 .formatted(
-                        thin.firstRow() > 0 ? "latest " : "",
-                        table.rows() - thin.firstRow(),
+                        thin.firstRow() > 0
+                                ? "latest " + (table.rows() - thin.firstRow()) + " "
+                                : thin.isOfNewRows() ? "new " : "",
                         table.holding().dataset(),
                         parts.equals(Parts.ONE) ? "" : ", where " + parts.nameOf(thin.part(), snapshot));
     }

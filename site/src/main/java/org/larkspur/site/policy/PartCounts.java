@@ -41,7 +41,7 @@ final class PartCounts {
     /** Whether each part has no rows or so many, in all and since each earlier version. */
     Census census(Division division, int least) {
         if (division.withAllSegments().count() > MOST_PARTS) {
-            return new Census(0, Optional.of(new PartTally.Thin(0, 0)));
+            return new Census(0, Optional.of(new PartTally.Thin(0, 0, false)));
         }
         return withRoom(censuses).computeIfAbsent(new Question(division.lineage(), least), _ -> {
             PartTally all = new PartTally(RowSet.ALL, division, new Rules(least), 0);

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -28,6 +30,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
+import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
@@ -106,12 +109,11 @@ final class PartJudge {
         Division finest = divisionOf(fragment, partsOfJob.orElse(own), Set.of());
         Optional<PartTally.Thin> small = censusOf(finest).thin().filter(thin -> isDenied(finest, thin));
         if (small.isPresent()) {
-            return Optional.of(small.get().firstRow() > 0 ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
+            return Optional.of(small.get().isOfNewRows() ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
         }
         GateProbe.Reach reach = GateProbe.reachOf(fragment).orElse(GateProbe.Reach.COHORT);
         Division division = divisionOf(fragment, reach == GateProbe.Reach.JOB ? finest.parts() : own, cohort);
-        boolean isDivided =
-                !division.parts().equals(Parts.ONE) || !division.batches().isEmpty();
+        boolean isDivided = !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
         if (confirmsBound(fragment, released, division.table())) {
             return Optional.empty();
@@ -176,7 +178,7 @@ final class PartJudge {
     }
 
     private static Refusal refusalOf(PartTally.Thin thin, Division division) {
-        if (thin.firstRow() > 0) {
+        if (thin.isOfNewRows()) {
             return Refusal.FEW_NEW_ROWS;
         }
         return division.parts().equals(Parts.ONE) ? Refusal.NEARLY_CONSTANT : Refusal.FEW_ROWS_IN_SEGMENT;
@@ -190,7 +192,9 @@ final class PartJudge {
         boolean isAmountInBin = set.summed().isPresent()
                 && set.nonZero().size() + set.zero().size() == 1
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
-        if (isAmountInBin || !division.parts().equals(Parts.ONE)) {
+        if (isAmountInBin
+                || !division.rewritten().isEmpty()
+                || !division.parts().equals(Parts.ONE)) {
             return 0;
         }
         return division.batches().isEmpty()
@@ -217,20 +221,25 @@ final class PartJudge {
 
     /** A whole table needs only the threshold. */
     private static boolean isDenied(Division division, PartTally.Thin thin) {
-        return thin.firstRow() > 0 || !division.parts().equals(Parts.ONE);
+        return thin.isOfNewRows() || !division.parts().equals(Parts.ONE);
     }
 
     private Division divisionOf(Fragment fragment, Parts parts, Set<RowExpr> cohort) {
         DatasetName base = fragment.cohort().base();
         Table table = snapshot.tables().get(base);
-        NavigableSet<Long> batches = Stream.concat(Stream.of(base), RowExpr.datasetsOf(fragment.roots()).stream())
-                .flatMap(dataset -> snapshot.tables().get(dataset).earlierSizes().stream())
-                .filter(size -> size > 0 && table.rows() - size >= SitePolicy.LEAST_THRESHOLD)
+        SortedMap<DatasetName, RowHistory> histories = new TreeMap<>();
+        Stream.concat(Stream.of(base), RowExpr.datasetsOf(fragment.roots()).stream())
+                .forEach(dataset ->
+                        histories.put(dataset, snapshot.tables().get(dataset).history()));
+        NavigableSet<Long> batches = histories.values().stream()
+                .flatMap(history -> history.batches().stream())
+                .filter(row -> row > 0)
                 .collect(Collectors.toCollection(TreeSet::new));
+        histories.values().removeIf(history -> history.witnesses().isEmpty());
         Parts own = parts.within(
                 segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet()));
         Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
-        return new Division(snapshot, table, own, all, RowSet.where(cohort), batches);
+        return new Division(snapshot, table, own, all, RowSet.where(cohort), batches, List.copyOf(histories.keySet()));
     }
 
     /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */

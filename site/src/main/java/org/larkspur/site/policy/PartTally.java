@@ -2,11 +2,14 @@ package org.larkspur.site.policy;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Variety;
+import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Table;
 
 /**
@@ -15,11 +18,18 @@ import org.larkspur.site.store.Table;
  */
 final class PartTally {
     /** A part has a few of the set's rows, but not enough, from this row on. */
-    record Thin(int part, long firstRow) {}
+    record Thin(int part, long firstRow, boolean isOfNewRows) {}
 
     private final class Count {
         private final Variety values = set.summed().isPresent() ? new Variety(rules.threshold()) : null;
         private long rows;
+
+        /** For each rewritten dataset, the rows that hide its changes. */
+        private final long[] hiding = new long[rewrites.size()];
+
+        boolean hidesChanges() {
+            return hiding.length == 0 || LongStream.of(hiding).allMatch(own -> own >= rules.threshold());
+        }
 
         boolean isThin() {
             return rules.few(rows) || (values != null && rules.nearlyConstant(values));
@@ -27,12 +37,13 @@ final class PartTally {
 
         /** No further row can make it thin. */
         boolean isFull() {
-            return values == null ? rows >= rules.threshold() : values.varied();
+            return (values == null ? rows >= rules.threshold() : values.varied()) && hidesChanges();
         }
     }
 
     private final RowSet set;
     private final Division division;
+    private final List<RowHistory> rewrites;
     private final Rules rules;
     private final long lowestRow;
     private final Map<Integer, Count> counts = new HashMap<>();
@@ -47,6 +58,9 @@ final class PartTally {
     /** @param lowestRow the rows before it are not counted */
     PartTally(RowSet set, Division division, Rules rules, long lowestRow) {
         this.division = division;
+        this.rewrites = division.rewritten().stream()
+                .map(dataset -> division.snapshot().tables().get(dataset).history())
+                .toList();
         this.set = set;
         this.rules = rules;
         this.lowestRow = lowestRow;
@@ -82,7 +96,7 @@ final class PartTally {
     }
 
     /** Adds a run of one block's rows. */
-    void add(BlockValues block, int from, int to) {
+    void add(BlockValues block, long firstRow, int from, int to) {
         int[] partOf = block.partsAmong(division.parts());
         BitSet members = block.membersOf(set);
         members.clear(0, from);
@@ -99,6 +113,9 @@ final class PartTally {
             if (!fullParts.get(partOf[row]) && (summed == null || !Double.isNaN(summed[row]))) {
                 Count count = counts.computeIfAbsent(partOf[row], _ -> new Count());
                 count.rows++;
+                for (int i = 0; i < count.hiding.length; i++) {
+                    count.hiding[i] += rewrites.get(i).hidesChanges(firstRow + row) ? 1 : 0;
+                }
                 if (summed != null) {
                     count.values.add(summed[row], 1);
                 }
@@ -113,6 +130,12 @@ final class PartTally {
                 .filter(part -> counts.get(part).isThin())
                 .findFirst()
                 .or(() -> Optional.ofNullable(crossTable).flatMap(CrossTable::nearlySeparated))
-                .map(part -> new Thin(part, firstRow)));
+                .map(part -> new Thin(part, firstRow, firstRow > 0)));
+        if (firstRow == 0) {
+            thin = thin.or(() -> counts.keySet().stream()
+                    .filter(part -> !counts.get(part).hidesChanges())
+                    .findFirst()
+                    .map(part -> new Thin(part, 0, true)));
+        }
     }
 }

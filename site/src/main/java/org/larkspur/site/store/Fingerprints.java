@@ -148,7 +148,7 @@ public final class Fingerprints implements AutoCloseable {
         }
     }
 
-    private static double decoded(Column column, double cell) {
+    static double decoded(Column column, double cell) {
         Optional<String> level = column.level(cell);
         return level.isPresent() ? level.get().hashCode() : cell;
     }

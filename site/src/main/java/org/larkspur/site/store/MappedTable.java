@@ -4,7 +4,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Holding;
@@ -20,7 +19,7 @@ final class MappedTable implements StoredTable {
     private final List<Run> segments;
     private final List<ColumnStatistics> statistics;
     private final List<Earlier> beginnings;
-    private final Set<Long> earlierSizes;
+    private final RowHistory history;
     private final PageCachePolicy cachePolicy;
     private final int blocksAhead;
 
@@ -30,14 +29,14 @@ final class MappedTable implements StoredTable {
             SegmentedTable table,
             Map<String, String> currencies,
             List<Earlier> beginnings,
-            Set<Long> earlierSizes) {
+            RowHistory history) {
         this.holding = table.holding(site, dataset, currencies);
         this.files = table.files();
         this.starts = new SegmentStarts(table.list().segments().stream().mapToLong(Segment::rows));
         this.segments = segments(footer -> footer.id().hex());
         this.statistics = IntStream.range(0, cols()).mapToObj(table::statistics).toList();
         this.beginnings = List.copyOf(beginnings);
-        this.earlierSizes = Set.copyOf(earlierSizes);
+        this.history = history;
         long rowBytes = Math.ceilDiv(
                 files.stream().mapToLong(file -> file.footer().blocks().bytes()).sum(), rows());
         this.cachePolicy = PageCachePolicy.of(rows(), rowBytes);
@@ -84,8 +83,8 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
-    public Set<Long> earlierSizes() {
-        return earlierSizes;
+    public RowHistory history() {
+        return history;
     }
 
     @Override

@@ -22,22 +22,24 @@ public record Publication(DataVersion version, List<Part> parts) {
      * @param schema the archive's name for the schema by which it was imported; empty for rows from a program
      * @param currencies by column, for those whose currency is known
      * @param alias what stands for the table in a version's name, if not its own name: a migrated table keeps its versions so
+     * @param history the text of its {@link RowHistory}; empty until it is published, or if none was recorded
      */
     public record Part(
             DatasetName dataset,
             TableId table,
             String schema,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> currencies,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) String alias) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String alias,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String history) {
         public Part {
             currencies = Collections.unmodifiableMap(new TreeMap<>(currencies));
         }
 
         public Part(DatasetName dataset, TableId table, String schema, Map<String, String> currencies) {
-            this(dataset, table, schema, currencies, "");
+            this(dataset, table, schema, currencies, "", "");
         }
 
-        /** Only the currencies and the alias may be left out. */
+        /** Only the currencies, the alias and the history may be left out. */
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         public static Part read(JsonNode json) {
             return new Part(
@@ -48,7 +50,8 @@ public record Publication(DataVersion version, List<Part> parts) {
                             .collect(Collectors.toMap(
                                     Map.Entry::getKey,
                                     column -> column.getValue().asText())),
-                    json.path("alias").asText());
+                    json.path("alias").asText(),
+                    json.path("history").asText());
         }
 
         /** With the alias that the dataset's same table has among those parts. */
@@ -56,8 +59,12 @@ public record Publication(DataVersion version, List<Part> parts) {
             return known.stream()
                     .filter(part -> part.dataset.equals(dataset) && part.table.equals(table))
                     .findFirst()
-                    .map(part -> new Part(dataset, table, schema, currencies, part.alias))
+                    .map(part -> new Part(dataset, table, schema, currencies, part.alias, history))
                     .orElse(this);
+        }
+
+        Part with(RowHistory rows) {
+            return new Part(dataset, table, schema, currencies, alias, rows.text());
         }
 
         /** A program can give its rows again, and they may be too many to hold twice. */

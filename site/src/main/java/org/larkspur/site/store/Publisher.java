@@ -29,6 +29,7 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
         new CatalogLimit(settings.site(), directory).check(next);
         List<DatasetChange> changes = DatasetChange.between(last, next, directory, restorer);
         drops.check(changes);
+        next = new BatchRule(settings, directory, restorer).withHistories(next, last, known);
         restorer.keepCopies(delivered, versions.parts());
         return new Ready(next, changes);
     }

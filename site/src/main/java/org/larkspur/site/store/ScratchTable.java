@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.site.source.RowSource;
@@ -31,7 +30,7 @@ public final class ScratchTable implements AutoCloseable {
                     new SegmentedTable(new SegmentList(List.of(segment)), List.of(file)),
                     Map.of(),
                     List.of(),
-                    Set.of());
+                    RowHistory.FIRST);
         } finally {
             Files.deleteIfExists(secret);
             draft.delete();

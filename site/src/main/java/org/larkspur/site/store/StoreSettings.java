@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.larkspur.algebra.id.SiteId;
 
@@ -14,6 +15,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param threshold the policy's, as it stands
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
+ * @param needsApprovals whether the policy, as it stands, admits only some scripts
  */
 public record StoreSettings(
         SiteId site,
@@ -23,8 +25,9 @@ public record StoreSettings(
         Secret siteSecret,
         IntSupplier threshold,
         Duration grace,
-        List<Path> logFolders) {
-    /** For a store that has no boundary log beside it. */
+        List<Path> logFolders,
+        BooleanSupplier needsApprovals) {
+    /** For a store that has no boundary log beside it, and admits any script. */
     public StoreSettings(
             SiteId site,
             Path folder,
@@ -33,6 +36,6 @@ public record StoreSettings(
             Secret siteSecret,
             IntSupplier threshold,
             Duration grace) {
-        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of());
+        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false);
     }
 }

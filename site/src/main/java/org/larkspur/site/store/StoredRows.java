@@ -82,6 +82,10 @@ record StoredRows(List<TableFile> files) implements RowSource {
             skip();
         }
 
+        double cell(int column) {
+            return cells[rowInBlock * width + column];
+        }
+
         void skip() {
             rowInBlock++;
             rowInFile++;

@@ -5,7 +5,6 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.view.ColumnStatistics;
@@ -57,9 +56,9 @@ public interface Table {
         return List.of();
     }
 
-    /** How many rows the dataset had in its last versions, perhaps with this one. They outlast a restart. */
-    default Set<Long> earlierSizes() {
-        return Set.of();
+    /** It outlasts a restart, and the earlier versions themselves. */
+    default RowHistory history() {
+        return RowHistory.FIRST;
     }
 
     default long rows() {

@@ -61,7 +61,9 @@ final class GuardedSite implements AutoCloseable {
                         secret,
                         secret,
                         () -> threshold,
-                        Duration.ZERO),
+                        Duration.ZERO,
+                        List.of(),
+                        () -> true),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
     }

@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.policy.GuardedSite.LOANS;
 
 import java.io.IOException;
@@ -119,6 +120,35 @@ class PartRuleTest {
     }
 
     @Test
+    void anErasedRowMustHideAmongNewOnesInEverySum() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        book.remove(95L);
+        add(3000, 3049);
+        assertThatThrownBy(() -> site.publish(book))
+                .hasMessageContaining("drops, changes or moves rows but has only 49 new rows");
+
+        add(3049, 3200);
+        book.tailMap(3000L).values().forEach(row -> row[DEBT] /= 2);
+        site.publish(book);
+        assertCleared(site.sum(incomeWithDebtUnder(25)));
+        assertRefused(site.sum(incomeWithDebtUnder(60)), Refusal.FEW_NEW_ROWS);
+
+        append(3200, 3400);
+        assertCleared(site.sum(incomeWithDebtUnder(60)));
+    }
+
+    @Test
+    void rowsUnderNewKeysHideNothing() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        LongStream.range(0, 200).forEach(key -> book.put(5000 + key, book.remove(key)));
+        book.remove(300L);
+
+        assertThatThrownBy(() -> site.publish(book)).hasMessageContaining("has only 0 new rows");
+    }
+
+    @Test
     void aFoldNeedsMoreRowsThanThereAreColumns() throws IOException {
         LongStream.range(0, 1000)
                 .forEach(key -> book.put(key, random.doubles(80).toArray()));
@@ -129,6 +159,10 @@ class PartRuleTest {
 
         assertCleared(site.sum(site.column("x0"), firstOf.apply(3)));
         assertRefused(site.sum(site.column("x0"), firstOf.apply(8)), Refusal.SMALL_SEGMENT);
+
+        LongStream.range(1000, 1060)
+                .forEach(key -> book.put(key, random.doubles(80).toArray()));
+        assertThatThrownBy(() -> site.publish(book)).hasMessageContaining("at least 170 new rows");
     }
 
     @Test

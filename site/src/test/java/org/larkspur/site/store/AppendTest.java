@@ -86,7 +86,8 @@ class AppendTest {
             store.append(book(LongStream.range(1060, 1200)));
         }
         try (SiteStore store = open(first)) {
-            assertThat(store.current().tables().get(Disks.LOANS).earlierSizes()).contains(1000L, 1060L);
+            assertThat(store.current().tables().get(Disks.LOANS).history().batches())
+                    .contains(1000L, 1060L);
         }
     }
 

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -181,7 +180,12 @@ class TableTest {
         try (TableFile file = TableFile.map(path).orElseThrow()) {
             var list = new SegmentList(List.of(new Segment(footer.id(), rows, 0, 0, BigInteger.ZERO, 0)));
             Table table = new MappedTable(
-                    new SiteId("s"), LOANS, new SegmentedTable(list, List.of(file)), Map.of(), List.of(), Set.of());
+                    new SiteId("s"),
+                    LOANS,
+                    new SegmentedTable(list, List.of(file)),
+                    Map.of(),
+                    List.of(),
+                    RowHistory.FIRST);
             int last = table.blocks() - 1;
             assertThat(table.rows()).isEqualTo(rows);
             assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, (table.rows() - 1) % Table.BLOCK_ROWS))
