@@ -6,7 +6,7 @@
 
 **Cause.** A part needed 2p + 10 rows, but p was the width of the dataset that was cut, and not of those that were summed. New rows needed only 3.
 
-**Fix.** `Rules.leastPart` counts the columns of all the site's datasets with those keys. Under [the rule for parts](2450-every-sum-is-judged-in-each-part.md), each part's actual rows must reach it, and so must its rows that are new since each earlier version. `publish` holds back a smaller batch.
+**Fix.** `PartRules.leastPart` counts the columns of all the site's datasets with those keys. Under [the rule for parts](2450-every-sum-is-judged-in-each-part.md), each part's actual rows must reach it, and so must its rows that are new since each earlier version. `publish` holds back a smaller batch.
 
 **Tests.** `PartRuleTest.aFoldNeedsMoreRowsThanThereAreColumns`.
 

@@ -14,7 +14,7 @@ The code says *part*, since a *block* is 1,024 stored rows.
 | `KeptRecipes` | puts back the recipe of each kept value, so that nothing hides behind a recall |
 | `Segments`, `Parts` | tell which filters keep to the declared segments and folds, and number their combinations |
 | `Division` | one sum's parts and batches, and the backward pass over the table |
-| `SummedSets`, `RowSet` | read from a fragment which sets its cells tell apart |
+| `SummedSets`, `SummedSet` | read from a fragment which sets its cells tell apart |
 | `PartTally`, `CrossTable` | count one set in each part, and against the other declared segments |
 | `PartCounts` | remembers the findings for each table, so that a loop pays once |
 | `PartJudge` | puts these together for one step |

@@ -154,6 +154,8 @@ def test_a_partners_column_joins_by_masked_exchange(cluster):
     fit = call(cluster, "ridge_cg", columns="a, bureau.score", label="bad", where=WHERE)
 
     expect.matches(fit, beta=ridge(COHORT[["a", "score"]].to_numpy(), COHORT[["bad"]].to_numpy(), 1))
+    lines = [line for site in cluster.sites for line in cluster.boundary_log(site) if line["job"] == fit.job["id"]]
+    assert {line.get("policy") for line in lines if line["cells"]} == {"approved scripts"}
 
 
 def test_an_approved_script_may_use_masked_exchange_and_run_ahead(cluster, tmp_path):

@@ -21,11 +21,6 @@ public record Rules(int threshold) {
         return rows > 0 && rows < threshold;
     }
 
-    /** The fewest rows of a part, or of its new rows. X'X of fewer than there are columns gives any cell of a row from its others. */
-    public int leastPart(int columns) {
-        return Math.max(threshold, 2 * columns + 10);
-    }
-
     /** Rule 4, given the two largest magnitudes added together, and the sum of all the magnitudes. */
     public static boolean dominated(double twoLargest, double mass) {
         // A mass that has overflowed is only known to be at least the largest double.

@@ -21,7 +21,6 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Purpose;
-import org.larkspur.site.boundary.ScriptPolicy;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.store.SiteStore;
@@ -54,13 +53,13 @@ public interface MaskedExchange extends AutoCloseable {
         MaskedExchange open(Site site) throws IOException;
     }
 
-    /** A product is logged in the name of the job that asked for it, and not of the attempt that builds it. No policy with approvals allows one. */
+    /** A product is logged in the name of the job that asked for it, and not of the attempt that builds it. */
     static Purpose logged(Purpose step, Wire.Deal deal) {
         Stamp stamp = step.stamp();
         AttemptId asking =
                 new AttemptId(new JobId(deal.getJob()), stamp.attempt().number());
         return new Purpose(
-                step.analyst(), new Stamp(asking, stamp.step(), stamp.tryNumber()), step.version(), ScriptPolicy.ANY);
+                step.analyst(), new Stamp(asking, stamp.step(), stamp.tryNumber()), step.version(), step.policy());
     }
 
     /** What the site announces. Empty unless its policy opts in. */

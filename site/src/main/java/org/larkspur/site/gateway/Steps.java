@@ -90,7 +90,8 @@ final class Steps {
                                     decoded.get(),
                                     step.getDeal().getThreshold()),
                             purpose)
-                    .ifPresent(grant -> masked.start(step.getDeal(), purpose, work, grant.lease(), grant.value()));
+                    .ifPresent(grant -> masked.start(
+                            step.getDeal(), purpose.under(grant.lease().policy()), work, grant.lease(), grant.value()));
         } else {
             evaluate(step, purpose, decoded.get());
         }

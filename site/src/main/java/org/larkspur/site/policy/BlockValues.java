@@ -30,7 +30,7 @@ final class BlockValues {
         return rows;
     }
 
-    BitSet membersOf(RowSet set) {
+    BitSet membersOf(SummedSet set) {
         BitSet members = new BitSet(rows);
         members.set(0, rows);
         set.nonZero().forEach(recipe -> members.and(nonZero.computeIfAbsent(recipe, this::findNonZero)));

@@ -14,12 +14,12 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 /** Refuses a sum of stored columns that differ, or meet, in only a few of the site's rows. */
-record ColumnRule(Snapshot snapshot, Segments segments, Rules rules, Function<Table, PartCounts> counts) {
+record ColumnRule(Snapshot snapshot, Segments segments, PartRules rules, Function<Table, PartCounts> counts) {
     /** @param filters those of its cohort that are no declared segments */
     boolean readsNearCopy(Fragment fragment, List<RowExpr> filters) {
         Table first = firstBeside(fragment);
@@ -69,13 +69,13 @@ record ColumnRule(Snapshot snapshot, Segments segments, Rules rules, Function<Ta
         List<StoredColumn> sparse = segments.columnsBeside(table.holding().dataset()).stream()
                 .filter(column -> column.hasZerosIn(snapshot))
                 .toList();
-        Map<RowSet, Long> sets = new LinkedHashMap<>();
+        Map<SummedSet, Long> sets = new LinkedHashMap<>();
         sparse.stream()
                 .filter(this::isAmount)
                 .forEach(amount -> sparse.stream()
                         .filter(other -> !other.equals(amount))
-                        .forEach(other -> sets.put(RowSet.where(Set.of(amount.recipe(), other.recipe())), 0L)));
-        Division whole = new Division(snapshot, table, Parts.ONE, Parts.ONE, RowSet.ALL, new TreeSet<>(), List.of());
+                        .forEach(other -> sets.put(SummedSet.where(Set.of(amount.recipe(), other.recipe())), 0L)));
+        Division whole = new Division(snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, new TreeSet<>(), List.of());
         return counts.apply(table).thinAmong(sets, whole, rules, 1).keySet().stream()
                 .map(set -> set.recipes()
                         .flatMap(recipe -> StoredColumn.of(recipe).stream())

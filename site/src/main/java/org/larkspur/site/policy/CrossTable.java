@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 
 /**
  * One set's rows in every combination of the declared segments, to see whether a cohort of other columns nearly coincides with
@@ -23,11 +23,11 @@ final class CrossTable {
 
     private final Parts own;
     private final Parts all;
-    private final Rules rules;
+    private final PartRules rules;
     private final int[] rows;
 
     /** @param all has the columns and folds of {@code own}, and further columns */
-    CrossTable(Parts own, Parts all, Rules rules) {
+    CrossTable(Parts own, Parts all, PartRules rules) {
         this.own = own;
         this.all = all;
         this.rules = rules;
@@ -90,7 +90,7 @@ final class CrossTable {
             return last;
         };
         overlaps.forEach((pair, overlap) -> {
-            if (!rules.few(overlap) && group.applyAsInt(pair.lower) != group.applyAsInt(pair.higher)) {
+            if (!rules.isThin(overlap) && group.applyAsInt(pair.lower) != group.applyAsInt(pair.higher)) {
                 next.put(group.applyAsInt(pair.higher), group.applyAsInt(pair.lower));
             }
         });

@@ -26,7 +26,7 @@ record Division(
         Table table,
         Parts parts,
         Parts withAllSegments,
-        RowSet cohort,
+        SummedSet cohort,
         NavigableSet<Long> batches,
         List<DatasetName> rewritten) {
     /** A test takes about 50 kB for a block. */
@@ -40,7 +40,7 @@ record Division(
     }
 
     Division ofAllParts() {
-        return new Division(snapshot, table, parts, withAllSegments, RowSet.ALL, batches, rewritten);
+        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, batches, rewritten);
     }
 
     /**

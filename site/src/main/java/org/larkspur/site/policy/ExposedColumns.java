@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -46,7 +46,7 @@ public final class ExposedColumns {
         if (!segments.beside(dataset).getFirst().dataset().equals(dataset)) {
             return "";
         }
-        return new NearCopies(snapshot, new Rules(policy.threshold()))
+        return new NearCopies(snapshot, new PartRules(policy.threshold()))
                 .among(segments.columnsBeside(dataset)).entrySet().stream()
                         .map(pair ->
                                 "\nWarning: in %s, no job can use %s, since it says what %s says in all but a few rows"

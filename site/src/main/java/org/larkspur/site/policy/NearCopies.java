@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -38,9 +38,9 @@ final class NearCopies {
     }
 
     private final Snapshot snapshot;
-    private final Rules rules;
+    private final PartRules rules;
 
-    NearCopies(Snapshot snapshot, Rules rules) {
+    NearCopies(Snapshot snapshot, PartRules rules) {
         this.snapshot = snapshot;
         this.rules = rules;
     }
@@ -88,8 +88,8 @@ final class NearCopies {
         Table table = column.tableIn(snapshot);
         ColumnStatistics cells = table.statistics(column.index());
         return cells.min() < cells.max()
-                && !rules.few(cells.nonZero() - cells.nonFinite())
-                && !(cells.isFlag(table.rows()) && rules.narrow(cells.nonZero(), table.rows()));
+                && !rules.isThin(cells.nonZero() - cells.nonFinite())
+                && !(cells.isFlag(table.rows()) && rules.hasThinSide(cells.nonZero(), table.rows()));
     }
 
     /** A flag's or a text's cells are whole numbers under this. It is 0 for any other column. */
@@ -118,7 +118,7 @@ final class NearCopies {
 
         @Override
         public boolean findsNearCopies() {
-            return rules.few(differing);
+            return rules.isThin(differing);
         }
     }
 
@@ -147,10 +147,10 @@ final class NearCopies {
             return Stream.of(rows, rows.transpose()).anyMatch(table -> {
                 long[] sizes = totalsOf(table.transpose());
                 return IntStream.range(0, table.rows() - 1)
-                        .filter(level -> !rules.narrow(sizes[level], all))
+                        .filter(level -> !rules.hasThinSide(sizes[level], all))
                         .boxed()
                         .map(distances(table))
-                        .anyMatch(rules::few);
+                        .anyMatch(rules::isThin);
             });
         }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -44,16 +44,17 @@ final class PartCounts {
             return new Census(0, Optional.of(new PartTally.Thin(0, 0, false)));
         }
         return withRoom(censuses).computeIfAbsent(new Question(division.lineage(), least), _ -> {
-            PartTally all = new PartTally(RowSet.ALL, division, new Rules(least), 0);
+            PartTally all = new PartTally(SummedSet.ALL, division, new PartRules(least), 0);
             count(division, List.of(all), (int) division.parts().mostHeld(division.snapshot()));
             return new Census(all.partsWithRows(), all.thin());
         });
     }
 
     /** @param sets with the lowest row that must be counted of each */
-    Map<RowSet, PartTally.Thin> thinAmong(Map<RowSet, Long> sets, Division division, Rules rules, int partsHeld) {
+    Map<SummedSet, PartTally.Thin> thinAmong(
+            Map<SummedSet, Long> sets, Division division, PartRules rules, int partsHeld) {
         Lineage context = division.lineage();
-        Map<RowSet, PartTally.Thin> thin = new HashMap<>();
+        Map<SummedSet, PartTally.Thin> thin = new HashMap<>();
         Map<Question, PartTally> open = new LinkedHashMap<>();
         sets.forEach((set, lowestRow) -> {
             Question question = new Question(set.nameWithin(context), rules.threshold());
@@ -73,7 +74,7 @@ final class PartCounts {
     }
 
     /** The columns of the table's borrowers that nearly repeat an earlier one. */
-    Set<StoredColumn> nearCopies(Table table, Snapshot snapshot, Segments segments, Rules rules) {
+    Set<StoredColumn> nearCopies(Table table, Snapshot snapshot, Segments segments, PartRules rules) {
         return withRoom(nearCopies)
                 .computeIfAbsent(
                         new Question(segments.lineage(), rules.threshold()),
@@ -82,7 +83,7 @@ final class PartCounts {
                                 .keySet());
     }
 
-    Set<Set<StoredColumn>> rarePairs(Segments segments, Rules rules, Supplier<Set<Set<StoredColumn>>> search) {
+    Set<Set<StoredColumn>> rarePairs(Segments segments, PartRules rules, Supplier<Set<Set<StoredColumn>>> search) {
         return withRoom(rarePairs)
                 .computeIfAbsent(new Question(segments.lineage(), rules.threshold()), _ -> search.get());
     }

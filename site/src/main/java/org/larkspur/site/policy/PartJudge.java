@@ -28,7 +28,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
@@ -41,11 +41,11 @@ final class PartJudge {
     private static final Logger LOG = LoggerFactory.getLogger(PartJudge.class);
 
     /** The sets behind the fragment at one position of the step. */
-    private record Sum(int position, boolean isProbe, List<RowSet> sets) {}
+    private record Sum(int position, boolean isProbe, List<SummedSet> sets) {}
 
     private final Snapshot snapshot;
     private final Segments segments;
-    private final Rules rules;
+    private final PartRules rules;
     private final ColumnRule columns;
     private final Function<Table, PartCounts> counts;
 
@@ -60,7 +60,7 @@ final class PartJudge {
             Snapshot snapshot,
             Segments segments,
             Optional<Set<RowExpr>> conditions,
-            Rules rules,
+            PartRules rules,
             Function<Table, PartCounts> counts) {
         this.snapshot = snapshot;
         this.segments = segments;
@@ -127,7 +127,7 @@ final class PartJudge {
                                 || steps.stream().noneMatch(step -> step.op().isLogical())))) {
             return Optional.empty();
         }
-        Set<RowSet> sets = new SummedSets(fragment, filters, snapshot, columns::isAmount).behind(released);
+        Set<SummedSet> sets = new SummedSets(fragment, filters, snapshot, columns::isAmount).behind(released);
         if (lacksRecipe(steps)
                 && sets.removeIf(
                         set -> lacksRecipe(RowExpr.inputsFirst(set.recipes().toList())))
@@ -136,7 +136,7 @@ final class PartJudge {
         }
         for (Division each :
                 countsRows(fragment) && reach != GateProbe.Reach.JOB ? division.forCounts() : List.of(division)) {
-            List<RowSet> counted = sets.stream()
+            List<SummedSet> counted = sets.stream()
                     .filter(set -> lowestRowOf(set, each) < each.table().rows())
                     .toList();
             sums.computeIfAbsent(each, _ -> new ArrayList<>()).add(new Sum(position, GateProbe.is(fragment), counted));
@@ -156,9 +156,9 @@ final class PartJudge {
     }
 
     private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {
-        Map<RowSet, Long> sets = new LinkedHashMap<>();
+        Map<SummedSet, Long> sets = new LinkedHashMap<>();
         sums.forEach(sum -> sum.sets.forEach(set -> sets.put(set, lowestRowOf(set, division))));
-        Map<RowSet, PartTally.Thin> thin = counts.apply(division.table())
+        Map<SummedSet, PartTally.Thin> thin = counts.apply(division.table())
                 .thinAmong(
                         sets, division, rules, censusOf(division.ofAllParts()).partsHeld());
         Set<String> places = new TreeSet<>();
@@ -188,7 +188,7 @@ final class PartJudge {
      * The gate has judged all the rows of an uncut cohort together. But it takes the zeros outside a bin for values, and so
      * misses an amount that is the same in all but a few of the bin's rows.
      */
-    private static long lowestRowOf(RowSet set, Division division) {
+    private static long lowestRowOf(SummedSet set, Division division) {
         boolean isAmountInBin = set.summed().isPresent()
                 && set.nonZero().size() + set.zero().size() == 1
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
@@ -239,7 +239,8 @@ final class PartJudge {
         Parts own = parts.within(
                 segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet()));
         Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
-        return new Division(snapshot, table, own, all, RowSet.where(cohort), batches, List.copyOf(histories.keySet()));
+        return new Division(
+                snapshot, table, own, all, SummedSet.where(cohort), batches, List.copyOf(histories.keySet()));
     }
 
     /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */

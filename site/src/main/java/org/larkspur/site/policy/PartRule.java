@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -49,7 +49,7 @@ public final class PartRule {
                 snapshot,
                 approvals.segmentsOf(snapshot.holdings()),
                 screen.conditions(),
-                new Rules(threshold),
+                new PartRules(threshold),
                 table -> counts.computeIfAbsent(table, _ -> new PartCounts()));
         Set<Fragment> own = screen.probes().stream()
                 .map(Probe::sums)

@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.LongStream;
-import org.larkspur.gate.Rules;
-import org.larkspur.gate.Variety;
+import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Table;
 
@@ -20,33 +18,12 @@ final class PartTally {
     /** A part has a few of the set's rows, but not enough, from this row on. */
     record Thin(int part, long firstRow, boolean isOfNewRows) {}
 
-    private final class Count {
-        private final Variety values = set.summed().isPresent() ? new Variety(rules.threshold()) : null;
-        private long rows;
-
-        /** For each rewritten dataset, the rows that hide its changes. */
-        private final long[] hiding = new long[rewrites.size()];
-
-        boolean hidesChanges() {
-            return hiding.length == 0 || LongStream.of(hiding).allMatch(own -> own >= rules.threshold());
-        }
-
-        boolean isThin() {
-            return rules.few(rows) || (values != null && rules.nearlyConstant(values));
-        }
-
-        /** No further row can make it thin. */
-        boolean isFull() {
-            return (values == null ? rows >= rules.threshold() : values.varied()) && hidesChanges();
-        }
-    }
-
-    private final RowSet set;
+    private final SummedSet set;
     private final Division division;
     private final List<RowHistory> rewrites;
-    private final Rules rules;
+    private final PartRules rules;
     private final long lowestRow;
-    private final Map<Integer, Count> counts = new HashMap<>();
+    private final Map<Integer, PartRules.Count> counts = new HashMap<>();
     private final BitSet fullParts = new BitSet();
     private Optional<Thin> thin = Optional.empty();
     private boolean meetsCohort;
@@ -56,7 +33,7 @@ final class PartTally {
     private CrossTable crossTable;
 
     /** @param lowestRow the rows before it are not counted */
-    PartTally(RowSet set, Division division, Rules rules, long lowestRow) {
+    PartTally(SummedSet set, Division division, PartRules rules, long lowestRow) {
         this.division = division;
         this.rewrites = division.rewritten().stream()
                 .map(dataset -> division.snapshot().tables().get(dataset).history())
@@ -66,7 +43,7 @@ final class PartTally {
         this.lowestRow = lowestRow;
     }
 
-    RowSet set() {
+    SummedSet set() {
         return set;
     }
 
@@ -111,13 +88,13 @@ final class PartTally {
         double[] summed = set.summed().map(block::cellsOf).orElse(null);
         for (int row = members.nextSetBit(0); row >= 0; row = members.nextSetBit(row + 1)) {
             if (!fullParts.get(partOf[row]) && (summed == null || !Double.isNaN(summed[row]))) {
-                Count count = counts.computeIfAbsent(partOf[row], _ -> new Count());
-                count.rows++;
-                for (int i = 0; i < count.hiding.length; i++) {
-                    count.hiding[i] += rewrites.get(i).hidesChanges(firstRow + row) ? 1 : 0;
-                }
-                if (summed != null) {
-                    count.values.add(summed[row], 1);
+                PartRules.Count count =
+                        counts.computeIfAbsent(partOf[row], _ -> rules.newCount(summed != null, rewrites.size()));
+                count.add(summed == null ? 0 : summed[row]);
+                for (int i = 0; i < rewrites.size(); i++) {
+                    if (rewrites.get(i).hidesChanges(firstRow + row)) {
+                        count.addHiding(i);
+                    }
                 }
                 fullParts.set(partOf[row], count.isFull());
             }

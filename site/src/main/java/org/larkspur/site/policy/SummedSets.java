@@ -46,7 +46,7 @@ final class SummedSets {
     /** Nothing for a constant. */
     private final Map<RecipeColumn, Optional<Set<RowExpr>>> factors = new HashMap<>();
 
-    private final Set<RowSet> sets = new LinkedHashSet<>();
+    private final Set<SummedSet> sets = new LinkedHashSet<>();
 
     /**
      * @param fragment without kept values or perturbed steps
@@ -63,14 +63,14 @@ final class SummedSets {
     }
 
     /** @param released what the gate has cleared, in which some cells of a table may be withheld */
-    Set<RowSet> behind(Partial released) {
+    Set<SummedSet> behind(Partial released) {
         List<RowExpr> operands = fragment.operands();
         List<RecipeColumn> left = columnsOf(operands.getFirst());
         List<RecipeColumn> right = columnsOf(RowExpr.ONE);
         List<RecipeColumn> common = new ArrayList<>(filters);
         if (GateProbe.is(fragment)) {
             // It sends no count, and so tells nothing of the rows that it leaves out.
-            return new HashSet<>(Set.of(RowSet.where(union(productOf(left, 0), productOf(common, 0)))));
+            return new HashSet<>(Set.of(SummedSet.where(union(productOf(left, 0), productOf(common, 0)))));
         }
         List<RecipeColumn> others = new ArrayList<>();
         switch (fragment) {
@@ -101,7 +101,7 @@ final class SummedSets {
         for (RecipeColumn column : RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column))) {
             if (isTest(column)) {
                 Set<RowExpr> test = Set.of(column.recipe());
-                sets.addAll(List.of(RowSet.where(test), RowSet.outside(test)));
+                sets.addAll(List.of(SummedSet.where(test), SummedSet.outside(test)));
                 Set<RecipeColumn> read = RecipeColumn.beneath(List.of(column), _ -> false);
                 read.removeIf(step -> !isStored(step));
                 testsOfColumns.computeIfAbsent(read, _ -> new HashSet<>()).addAll(test);
@@ -112,7 +112,7 @@ final class SummedSets {
             }
         }
         // The bin that a one-hot encoding leaves out follows from the others.
-        testsOfColumns.values().forEach(tests -> sets.add(RowSet.outside(tests)));
+        testsOfColumns.values().forEach(tests -> sets.add(SummedSet.outside(tests)));
     }
 
     private void addProducts(List<RecipeColumn> left, List<RecipeColumn> right, Set<RowExpr> common) {
@@ -135,16 +135,16 @@ final class SummedSets {
 
     private void addProduct(Set<RowExpr> product) {
         Set<RowExpr> selecting = product.stream().filter(this::mayBeZero).collect(Collectors.toSet());
-        sets.add(RowSet.where(selecting));
+        sets.add(SummedSet.where(selecting));
         for (RowExpr factor : product) {
             Set<RowExpr> others = new HashSet<>(selecting);
             others.remove(factor);
             if (StoredColumn.of(factor)
                     .filter(stored -> others.isEmpty() || isAmount.test(stored))
                     .isPresent()) {
-                sets.add(RowSet.where(others).summing(factor));
+                sets.add(SummedSet.where(others).summing(factor));
                 if (others.size() == 1) {
-                    sets.add(RowSet.outside(others).summing(factor));
+                    sets.add(SummedSet.outside(others).summing(factor));
                 }
             }
         }

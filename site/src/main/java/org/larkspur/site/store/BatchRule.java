@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.larkspur.gate.Rules;
+import org.larkspur.gate.PartRules;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Publication.Part;
 
@@ -53,7 +53,7 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
         }
         RowHistory earlier = historyOf(served);
         Optional<RowHistory> history = RowChanges.historyOf(after, before, earlier);
-        int least = new Rules(settings.threshold().getAsInt()).leastPart(columnsBeside(after, next));
+        int least = new PartRules(settings.threshold().getAsInt()).leastPart(columnsBeside(after, next));
         if (!settings.needsApprovals().getAsBoolean()
                 || history.filter(own -> own.equals(earlier) || own.equals(RowHistory.FIRST))
                         .isPresent()) {

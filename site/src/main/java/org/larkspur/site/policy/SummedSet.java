@@ -13,19 +13,19 @@ import org.larkspur.algebra.rows.RowExpr;
  * @param zero and these are zero
  * @param summed a column that is summed over the set, and so must not have one value in all but a few of its rows
  */
-record RowSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed) {
-    static final RowSet ALL = where(Set.of());
+record SummedSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed) {
+    static final SummedSet ALL = where(Set.of());
 
-    static RowSet where(Set<RowExpr> nonZero) {
-        return new RowSet(nonZero, Set.of(), Optional.empty());
+    static SummedSet where(Set<RowExpr> nonZero) {
+        return new SummedSet(nonZero, Set.of(), Optional.empty());
     }
 
-    static RowSet outside(Set<RowExpr> zero) {
-        return new RowSet(Set.of(), zero, Optional.empty());
+    static SummedSet outside(Set<RowExpr> zero) {
+        return new SummedSet(Set.of(), zero, Optional.empty());
     }
 
-    RowSet summing(RowExpr column) {
-        return new RowSet(nonZero, zero, Optional.of(column));
+    SummedSet summing(RowExpr column) {
+        return new SummedSet(nonZero, zero, Optional.of(column));
     }
 
     Stream<RowExpr> recipes() {

@@ -1,0 +1,67 @@
+package org.larkspur.gate;
+
+import java.util.stream.LongStream;
+
+/**
+ * Rules 3 and 5, as they bind each part of a site's rows under approvals. They never clear a sum, and can only take one back.
+ *
+ * @param threshold the fewest rows that may be told apart from the rest
+ */
+public record PartRules(int threshold) {
+    /** One set's rows in one part. */
+    public final class Count {
+        private final Variety values;
+        private final long[] hiding;
+        private long rows;
+
+        private Count(boolean sumsColumn, int rewrites) {
+            this.values = sumsColumn ? new Variety(threshold) : null;
+            this.hiding = new long[rewrites];
+        }
+
+        /** @param value that of the summed column, if there is one */
+        public void add(double value) {
+            rows++;
+            if (values != null) {
+                values.add(value, 1);
+            }
+        }
+
+        /** Notes that the last row is new since that rewrite. */
+        public void addHiding(int rewrite) {
+            hiding[rewrite]++;
+        }
+
+        public boolean isThin() {
+            return PartRules.this.isThin(rows) || (values != null && new Rules(threshold).nearlyConstant(values));
+        }
+
+        /** Whether enough of the rows are new to hide any that each rewrite has dropped or changed. */
+        public boolean hidesChanges() {
+            return hiding.length == 0 || LongStream.of(hiding).allMatch(own -> own >= threshold);
+        }
+
+        /** No further row can make it fail. */
+        public boolean isFull() {
+            return (values == null ? rows >= threshold : values.varied()) && hidesChanges();
+        }
+    }
+
+    /** @param rewrites how many of the sum's datasets have had rows dropped, changed or moved */
+    public Count newCount(boolean sumsColumn, int rewrites) {
+        return new Count(sumsColumn, rewrites);
+    }
+
+    public boolean isThin(long rows) {
+        return new Rules(threshold).few(rows);
+    }
+
+    public boolean hasThinSide(long taken, long rows) {
+        return new Rules(threshold).narrow(taken, rows);
+    }
+
+    /** The fewest rows of a part, or of its new rows. X'X of fewer than there are columns gives any cell of a row from its others. */
+    public int leastPart(int columns) {
+        return Math.max(threshold, 2 * columns + 10);
+    }
+}
