@@ -200,7 +200,8 @@ final class Replica implements Closeable {
     void checkRecoveryGuard() throws IOException {
         if (recoveryGuard.hasFloor()) {
             recoveryGuard.advanceMark();
-        } else {
+        }
+        if (!recoveryGuard.hasFloor() || recoveryGuard.isInDoubt()) {
             census.take();
         }
     }
@@ -303,7 +304,7 @@ final class Replica implements Closeable {
         List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
-        machine = own(new LedgerMachine(folder, recoveryGuard));
+        machine = own(new LedgerMachine(folder, own(new MarkTiming(recoveryGuard, config.isAlone()))));
         spare = own(new SpareDatabase(machine));
         scrubber = new Scrubber(machine, clients.values(), spare);
         server = RaftServer.newBuilder()
