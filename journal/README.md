@@ -748,7 +748,15 @@ One entry for each bug, under its id.
 | [2316](2316-I16-an-interrupted-append-reads-half-a-file.md) | I16: an interrupted append read a file that was being exported again |
 | [2401](2401-X1-class-weights-are-a-free-threshold.md) | X1: class weights were a free threshold in any numeric column |
 | [2402](2402-X2-own-files-met-any-script.md) | X2: A local cluster let any script read the user's own files |
+| [2403](2403-X3-fewer-rows-than-columns.md) | X3: X'X of fewer rows than columns gave every row's income |
+| [2404](2404-X4-sums-before-and-after-an-append.md) | X4: sums in bins, before and after an append, gave the new rows |
+| [2405](2405-X5-two-cohorts-differ-by-a-few-rows.md) | X5: two cohorts differed by a few rows in a bin or a flag |
+| [2406](2406-X6-versions-differ-by-one-row.md) | X6: two versions differed by one row in a bin, and the manual's erasure gave the borrower away |
+| [2407](2407-X7-columns-that-nearly-coincide.md) | X7: two groupings, columns or segments that nearly coincide gave a whole row |
+| [2408](2408-X8-a-standard-amount-gives-its-exception.md) | X8: an amount that is mostly one standard value gave its one exception |
+| [2409](2409-X9-named-sites-steer-an-approved-script.md) | X9: any analyst could steer an approved fit by naming its sites |
 | [2411](2411-X11-repeats-defeat-an-erasure.md) | X11: repeats kept an erased borrower on the disks, and in answers |
+| [2450](2450-every-sum-is-judged-in-each-part.md) | Every sum is judged in each part |
 | [2505](2505-T5-a-bad-sector-stops-a-coordinator.md) | T5: one unreadable sector, or one bit of a header, stopped a coordinator for good |
 | [2506](2506-T6-an-emptied-follower-is-never-refilled.md) | T6: an emptied follower was never refilled by a leader with a damaged database |
 | [2507](2507-T7-a-site-stays-down-and-names-no-file.md) | T7: a site stayed down, and its error named no file |
@@ -763,5 +771,6 @@ One entry for each bug, under its id.
 | [2601](2601-M1-a-cancel-hit-another-job.md) | M1: An operator's Cancel ended another analyst's job |
 | [2602](2602-M2-the-console-showed-what-was-not-so.md) | M2: The console showed what was not so |
 | [2603](2603-M3-unverified-addresses-signed-in.md) | M3: An ID token with an unverified address was admitted |
+| [2604](2604-M4-masked-lines-say-any-script.md) | M4: at a site with approvals, the log said that masked releases were made under "any script" |
 | [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
 | [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
