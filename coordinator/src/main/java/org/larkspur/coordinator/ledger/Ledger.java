@@ -79,8 +79,8 @@ public final class Ledger implements Closeable {
         return replica.protocol();
     }
 
-    public SiteLists siteLists() {
-        return replica.siteLists();
+    public PeerRetentions peerRetentions() {
+        return replica.peerRetentions();
     }
 
     public JobImports imports() {

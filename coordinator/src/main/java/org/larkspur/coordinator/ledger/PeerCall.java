@@ -24,8 +24,8 @@ enum PeerCall {
     STORE_FILE,
     /** For {@link JobImports}. */
     IMPORT,
-    /** For the sites that the peer lists. */
-    SITES,
+    /** For how long the peer keeps an ended job. */
+    RETENTION,
     /** For the {@link Position} that the peer has promised, or no bytes if it cannot tell. */
     PROMISED;
 

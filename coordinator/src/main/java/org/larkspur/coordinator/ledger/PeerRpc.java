@@ -50,7 +50,7 @@ final class PeerRpc implements RaftServerRpc {
     private final Scrubber scrubber;
     private final JobImports imports;
     private final FollowerNeeds needs = new FollowerNeeds();
-    private final SiteLists siteLists;
+    private final PeerRetentions peerRetentions;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
@@ -65,10 +65,10 @@ final class PeerRpc implements RaftServerRpc {
             LedgerMachine machine,
             Scrubber scrubber,
             JobImports imports,
-            SiteLists siteLists,
+            PeerRetentions peerRetentions,
             BooleanSupplier silent) {
         this.scrubber = scrubber;
-        this.siteLists = siteLists;
+        this.peerRetentions = peerRetentions;
         this.imports = imports;
         this.silent = silent;
         this.server = server;
@@ -157,7 +157,7 @@ final class PeerRpc implements RaftServerRpc {
                 yield new byte[0];
             }
             case IMPORT -> imports.answer(request);
-            case SITES -> siteLists.answer();
+            case RETENTION -> peerRetentions.answer();
             case PROMISED ->
                 recoveryGuard
                         .promised()

@@ -52,7 +52,7 @@ final class Replica implements Closeable {
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerClient> clients = new HashMap<>();
     private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
-    private final SiteLists siteLists = new SiteLists(clients);
+    private final PeerRetentions peerRetentions = new PeerRetentions(clients);
     private final JobImports imports = new JobImports(this, clients);
     private final ClientId client = ClientId.randomId();
     private final ProtocolVersion protocol = new ProtocolVersion();
@@ -117,8 +117,8 @@ final class Replica implements Closeable {
         return protocol;
     }
 
-    SiteLists siteLists() {
-        return siteLists;
+    PeerRetentions peerRetentions() {
+        return peerRetentions;
     }
 
     Scrubber scrubber() {
@@ -320,7 +320,7 @@ final class Replica implements Closeable {
                         machine,
                         scrubber,
                         imports,
-                        siteLists,
+                        peerRetentions,
                         this::isSilent)))
                 .setStateMachine(machine)
                 .build();

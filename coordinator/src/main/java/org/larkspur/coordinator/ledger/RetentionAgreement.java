@@ -29,7 +29,7 @@ public final class RetentionAgreement implements AutoCloseable {
         this.config = config;
         this.ledger = ledger;
         agreed = config.retention().age();
-        ledger.siteLists().show(agreed);
+        ledger.peerRetentions().show(agreed);
         task = new PeriodicTask("retention", BETWEEN_REVIEWS, this::review);
     }
 
@@ -47,7 +47,7 @@ public final class RetentionAgreement implements AutoCloseable {
         if (term == null || term.isOver()) {
             return;
         }
-        Map<String, Duration> answers = new HashMap<>(ledger.siteLists().askPeers());
+        Map<String, Duration> answers = new HashMap<>(ledger.peerRetentions().askPeers());
         answers.put(config.name(), config.retention().age());
         Map<String, byte[]> stored = ledger.valuesWithPrefix(LAST_ANSWER);
         for (String name : config.members()) {

@@ -134,17 +134,17 @@ class RetentionTest {
                     term.confirm();
                     return ledger.jobsOf(BOB, JobCursor.NEWEST, 1).size();
                 };
-                others.getFirst().ledger.siteLists().show(brief.age());
+                others.getFirst().ledger.peerRetentions().show(brief.age());
                 assertThat(keptAfterATick.getAsInt())
                         .as("one has never answered")
                         .isOne();
-                others.getLast().ledger.siteLists().show(Duration.ofDays(30));
+                others.getLast().ledger.peerRetentions().show(Duration.ofDays(30));
                 assertThat(keptAfterATick.getAsInt()).as("it asks for more").isOne();
                 others.getLast().stop();
                 assertThat(keptAfterATick.getAsInt()).as("it is down").isOne();
 
                 others.getLast().start();
-                others.getLast().ledger.siteLists().show(brief.age());
+                others.getLast().ledger.peerRetentions().show(brief.age());
                 await().atMost(Coordinators.PATIENCE).until(() -> keptAfterATick.getAsInt() == 0);
             }
         }

@@ -8,13 +8,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets the coordinators ask each other for how long their settings keep an ended job. */
-public final class SiteLists {
-    private static final Logger LOG = LoggerFactory.getLogger(SiteLists.class);
+public final class PeerRetentions {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerRetentions.class);
 
     private final Map<String, PeerClient> peers;
     private volatile byte[] own = new byte[0];
 
-    SiteLists(Map<String, PeerClient> peers) {
+    PeerRetentions(Map<String, PeerClient> peers) {
         this.peers = peers;
     }
 
@@ -31,7 +31,7 @@ public final class SiteLists {
                 answers.put(
                         name,
                         Duration.ofMillis(
-                                LedgerEntry.JSON.readValue(peer.call(PeerCall.SITES, new byte[0]), long.class)));
+                                LedgerEntry.JSON.readValue(peer.call(PeerCall.RETENTION, new byte[0]), long.class)));
             } catch (IOException e) {
                 LOG.debug("{} could not be asked for its retention", name, e);
             }
