@@ -180,6 +180,7 @@ class SiteFilesTest {
         Set<Path> before = FolderImage.of(disks).files().keySet();
         Optional<String> refusal;
         try (SiteNode site = SiteNode.start(config(List.of()), Workers.NONE)) {
+            site.store().keepOldVersions(site.gateway().policy().keptVersions());
             site.store().upkeep(1L << 40);
             refusal = site.store().behind();
             if (refusal.isEmpty()) {
