@@ -16,7 +16,7 @@ A peer's report can now only refute a mark. A coordinator waits for both peers, 
 It must be allowed that vote: after a loss of power all three are in this state, and only one has the longest log.
 
 The first version also counted a peer's mark as a log to wait for. An independent model-run test of the fix showed that a loss of power that also cost the leader its ledger then stopped all three for good:
-its mark named an entry that it had never sent. A report now says what is stored as well, only that is waited for, and the peers are asked again until the wait is over.
+its mark named an entry that it had never sent. A report now says what is stored as well, only that is waited for, and the peers are asked again until the wait is over. So consent also counts if a peer reports an entry and then dies.
 
 Waiting at every start would turn a crashed process into an outage whenever another coordinator is down. So each write of the mark also leaves a receipt in the temporary folder: a hash of the revision,
 the boot id and the first process's start time. Disks that are put back no longer match it, and a machine that is put back has another boot id. With a matching receipt one peer is enough, as before.

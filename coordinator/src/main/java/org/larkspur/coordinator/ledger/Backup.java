@@ -98,6 +98,7 @@ public final class Backup {
                 Closeable _ = () -> FileUtils.deleteFully(draft.root())) {
             FileUtils.deleteFully(draft.root());
             Durable.createFolder(draft.snapshot());
+            Durable.createFolder(draft.files());
             if (config.isAlone()) {
                 Durable.createFolder(draft.spare());
             }
@@ -106,9 +107,9 @@ public final class Backup {
             if (config.isAlone()) {
                 Durable.copy(draft.database(), draft.spareDatabase());
             }
+            TermIndex last = LedgerDatabase.lastEntryIn(draft.database());
             long term = Math.max(
-                    LedgerDatabase.lastEntryIn(draft.database()).getTerm(),
-                    markOf(config).map(Position::raftTerm).orElse(0L));
+                    last.getTerm(), markOf(config).map(Position::raftTerm).orElse(0L));
             draft.writeTerm(term + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS);
             if (hadLedger) {
                 ledger.moveAside("before-restore-");
@@ -122,6 +123,12 @@ public final class Backup {
                         || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
                     Files.delete(mark);
                     Durable.sync(config.markDir());
+                }
+            }
+            if (config.isAlone()) {
+                // No peer can tell it what it should hold.
+                try (HighWaterMark mark = new HighWaterMark(config.markDir())) {
+                    mark.moveTo(new Position(term + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS, last));
                 }
             }
             return summary;

@@ -19,7 +19,7 @@ public final class HistoryLoss {
     /** The mark depends only on the database, so it is the same wherever one backup is restored. */
     public static void record(Path database) throws IOException {
         try (JobTable table = new JobTable(database)) {
-            byte[] earlier = table.valuesWithPrefix(KEY).getOrDefault(KEY, new byte[0]);
+            byte[] earlier = asKnownTo(table).value();
             String loss = "%s %s %s %s".formatted(Sha256.hex(earlier), table.lastEntry(), table.term(), table.hash());
             table.resumeFrom(
                     table.term(),
@@ -28,5 +28,18 @@ public final class HistoryLoss {
             table.commit(table.lastEntry());
             table.flush();
         }
+    }
+
+    /**
+     * Each leader writes its mark through the log, with no bytes if it has none. A coordinator that was the only one to be
+     * restored has lost nothing once it has caught up, and so drops its own.
+     */
+    static Command.Put asKnownTo(JobTable table) {
+        return new Command.Put(KEY, table.valuesWithPrefix(KEY).getOrDefault(KEY, new byte[0]));
+    }
+
+    static Map<String, byte[]> withoutEmptyMark(Map<String, byte[]> values) {
+        values.computeIfPresent(KEY, (_, mark) -> mark.length == 0 ? null : mark);
+        return values;
     }
 }

@@ -129,7 +129,7 @@ public final class Ledger implements Closeable {
 
     /** What has been {@linkplain Command.Put put} under keys that begin so. */
     public Map<String, byte[]> valuesWithPrefix(String prefix) {
-        return table().valuesWithPrefix(prefix);
+        return HistoryLoss.withoutEmptyMark(table().valuesWithPrefix(prefix));
     }
 
     /** Since this coordinator applied the key's value, or zero if it found that in its database. */
@@ -268,6 +268,7 @@ public final class Ledger implements Closeable {
         LOG.info("leading, in term {}", term);
         try {
             held.startComparison();
+            var _ = held.submit(HistoryLoss.asKnownTo(table()));
             leadership.lead(held);
             leaderTerm = held;
             newLedger.open();

@@ -137,6 +137,22 @@ class BackupTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void aRestoredLedgerOutlivesTheLossOfItsFirstDatabaseBeforeItsFirstStart(int rows) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, rows);
+            Backup.take(node.config, folder.resolve("backup"), true);
+            node.stop();
+            Backup.restore(node.config, folder.resolve("backup"));
+            Files.delete(LedgerFolder.in(node.stateDir).database());
+
+            node.start();
+            cluster.leader().ada().assertDrawn(id, 1, rows);
+        }
+    }
+
     @Test
     void twoOfThreeAreEnoughForABackup() throws Exception {
         try (Coordinators cluster = new Coordinators(folder, 3)) {

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,21 @@ class HistoryLossTest {
             Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
             node.start();
             assertThat(markAt(cluster.leader())).isNotEmpty();
+        }
+    }
+
+    @Test
+    void theMarkOfOneRestoredCoordinatorGoesOnceItHasCaughtUp() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node node = cluster.others(cluster.leader()).getFirst();
+            Backup.take(node.config, folder.resolve("backup"), true);
+            String later = cluster.leader().ada().complete(1, 1);
+            node.stop();
+            Backup.restore(node.config, folder.resolve("backup"));
+            node.start();
+
+            LostDiskTest.awaitServed(node, later);
+            await().until(() -> markAt(node) == null);
         }
     }
 

@@ -144,6 +144,18 @@ class RecoveryGuardTest {
         }
     }
 
+    @Test
+    void consentEndsTheWaitForAPeerThatReportedAnEntryAndDied() throws IOException {
+        Files.delete(MarkReceipt.fileFor(folder));
+        assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
+        recoveryGuard.hear(List.of(report(disk, 0), report(at(5, 5, 101), 0)), 2);
+        assertThat(recoveryGuard.isInDoubt()).isTrue();
+
+        recoveryGuard.hearWithoutTheRest(List.of(report(disk, 0)));
+
+        assertThat(recoveryGuard.isOver()).isTrue();
+    }
+
     private static PeerReport report(Position position, long askersRevision) {
         return new PeerReport(position, position.lastEntry(), 0, askersRevision);
     }
