@@ -18,6 +18,8 @@ and a token for two applications was taken without `azp`.
 - A request that has waited shows its token again before it is answered. Both clients renew an ID token on 401.
 - A token with several audiences needs `azp`.
 
+An independent model-run test of the fix found that an empty `sub` got 500. It now gets 403.
+
 Moving a name to another account is a setting, `subjects`. A route for operators was rejected: the only operator may be the one who is locked out.
 
 ## Cost, and what is left

@@ -132,12 +132,14 @@ final class IdTokens {
                 throw Rejection.forbidden(name + " is signed in, but is not among this consortium's analysts");
             }
             AnalystId analyst;
+            String subject;
             try {
                 analyst = new AnalystId(name);
+                subject = claims.getSubject().getValue();
             } catch (IllegalArgumentException e) {
                 throw Rejection.forbidden(e.getMessage());
             }
-            subjects.require(provider, name, claims.getSubject().getValue());
+            subjects.require(provider, name, subject);
             return analyst;
         }
 

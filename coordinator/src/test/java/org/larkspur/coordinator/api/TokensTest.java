@@ -203,6 +203,7 @@ class TokensTest {
         for (JWTClaimsSet.Builder claims : List.of(
                 claims().claim("email", "ada@rival.example"),
                 claims().claim("email", null),
+                claims().subject(""),
                 claims().claim("email_verified", false))) {
             assertRejected(claims, 403);
         }

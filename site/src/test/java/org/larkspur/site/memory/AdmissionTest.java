@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.testing.KnownIssue;
 
 class AdmissionTest {
     private static final long MIB = 1 << 20;
@@ -106,6 +107,20 @@ class AdmissionTest {
 
         assertThat(enters("alone", VECTOR)).isTrue();
         assertThat(enters("restarted", new Admission.Need(1024, 30, true))).isTrue();
+    }
+
+    @Test
+    @KnownIssue(value = "T18: jobs that wait for a lost site keep their room at the others", symptom = "idle for 45 s")
+    void roomThatIdleJobsHoldGoesToOneThatWaits() {
+        for (String job : List.of("a", "b")) {
+            enters(job, VECTOR);
+            admission.finish(VECTOR);
+        }
+        admission.tick(45 * SECOND);
+
+        assertThat(admission.tryEnter(attempt("c"), VECTOR, 45 * SECOND))
+                .as("once the others have been idle for 45 s")
+                .isTrue();
     }
 
     private boolean enters(String job, Admission.Need need) {
