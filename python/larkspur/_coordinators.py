@@ -1,6 +1,7 @@
 """Calls to whichever coordinator leads."""
 
 import http.client
+import itertools
 import json
 import math
 import os
@@ -17,6 +18,7 @@ from . import errors
 CONNECT_SECONDS = 5
 ANSWER_SECONDS = 30
 PAUSE_SECONDS = 0.2
+WRONG_AUTHORITY = "Give connect() the consortium's ca.pem."
 PLANNING_WAITS = (2, 4, *[8] * 14)
 """While a leader is busy planning, a script is sent again and awaited for so many times ANSWER_SECONDS: an hour in all."""
 
@@ -60,6 +62,7 @@ class Coordinators:
             raise ValueError(f"the coordinators must have https:// addresses, not {list(urls)}")
         self.addresses = [urlsplit(url).netloc for url in urls]
         self._leader = self.addresses[0]
+        self._in_turn = itertools.cycle(self.addresses)
         self._trust = trust
         self._bearer = Bearer(token) if isinstance(token, str) else token
         self._patience = patience
@@ -75,14 +78,16 @@ class Coordinators:
         give_up_at = time.monotonic() + held + self._patience
         address, turn = self._leader, 0
         wait, planning_waits = held + ANSWER_SECONDS, list(PLANNING_WAITS if method == "POST" else ())
+        untrusted: dict[str, str] = {}
         while True:
             try:
                 left = max(0, deadline - time.monotonic()) + CONNECT_SECONDS
                 status, location, content = self._exchange(address, method, path, payload, min(wait, left))
             except ssl.SSLCertVerificationError as distrust:
-                raise errors.Unavailable(
-                    f"{address} is not trusted: {distrust.verify_message}", "Give connect() the consortium's ca.pem."
-                ) from None
+                untrusted[address] = obstacle = f"{address} is not trusted: {distrust.verify_message}"
+                location = ""
+                if untrusted.keys() >= set(self.addresses):
+                    raise errors.Unavailable(obstacle, WRONG_AUTHORITY) from None
             except (OSError, http.client.HTTPException) as failure:
                 if isinstance(failure, TimeoutError) and planning_waits and self._leads(address):
                     wait = planning_waits.pop(0) * ANSWER_SECONDS
@@ -95,15 +100,23 @@ class Coordinators:
                     return _answer(status, content, (body or {}).get("script", ""))
                 obstacle = _obstacle(content)
             wait = held + ANSWER_SECONDS
+            told = "; ".join(({address: f"{address}: {obstacle}"} | untrusted).values())
+            # The next call goes on from here, or calls with a short deadline would never get past a silent leader.
+            self._leader = address = urlsplit(location).netloc or self._other_than(address)
             if time.monotonic() > deadline:
-                raise TimeoutError(f"no coordinator answered in time ({address}: {obstacle})")
+                raise TimeoutError(f"no coordinator answered in time ({told})")
             if time.monotonic() > give_up_at:
-                raise errors.Unavailable(f"no coordinator answers ({address}: {obstacle})", "Is the cluster up?")
+                remedy = WRONG_AUTHORITY if untrusted else "Is the cluster up?"
+                raise errors.Unavailable(f"no coordinator answers ({told})", remedy)
             turn += 1
-            address = urlsplit(location).netloc or self.addresses[turn % len(self.addresses)]
             # Followers name a lost leader until they have elected another.
             if turn > 1:
                 time.sleep(PAUSE_SECONDS)
+
+    def _other_than(self, address: str) -> str:
+        """Each listed coordinator in turn, wherever redirects have led in between."""
+        following = next(self._in_turn)
+        return next(self._in_turn) if following == address else following
 
     def _leads(self, address: str) -> bool:
         with suppress(OSError, http.client.HTTPException):

@@ -16,7 +16,7 @@ from unicodedata import is_normalized
 import numpy as np
 
 from . import _dml
-from ._coding import days
+from ._coding import date_text, days
 from ._labels import Matrix
 from .catalog import Column, suggestion
 
@@ -74,7 +74,7 @@ SPELLINGS = re.compile(
 )
 
 # Without its quotes a date is arithmetic, and a year is a day in 1975.
-UNQUOTED_DATE = re.compile(r"(19|20)\d\d( [-/] \d\d?){0,2}|\d\d? [-/] \d\d? [-/] \d{2,4}")
+UNQUOTED_DATE = re.compile(r"((19|20)\d\d(\d\d)?|\d{8})(\.\d+)?( [-/] \d\d?){0,2}|\d\d? [-/] \d\d? [-/] \d{2,4}")
 
 
 @dataclass(frozen=True)
@@ -89,6 +89,12 @@ class Term:
         if self.operator == "column":
             return str(self.operands[0].kind)
         return "boolean" if self.operator in (*LOGICAL, "site") else "number"
+
+    @property
+    def is_date(self) -> bool:
+        """A stored date, perhaps filled or clipped."""
+        passes = self.operator in ("fillna", "Finite", "min", "max")
+        return any(one.is_date for one in self.operands) if passes else self.kind == "date"
 
     def terms(self) -> list["Term"]:
         return [self, *(term for operand in self.operands if isinstance(operand, Term) for term in operand.terms())]
@@ -118,10 +124,20 @@ class Term:
             return self.dml(column, str)
         tests = self.alternatives()
         if len(tests) > 1 and all(one.operator == "Eq" and one.operands[0] == tests[0].operands[0] for one in tests):
-            pairs = [one._operands(lambda part: part.formula(column, place)) for one in tests]
+            pairs = [one._formulas(column, place) for one in tests]
             return f"in({pairs[0][0]}, {', '.join(value for _, value in pairs)})"
         template = FORMULAS.get(self.operator, OPERATORS[self.operator][0])
-        return template.format(*self._operands(lambda part: part.formula(column, place)))
+        return template.format(*self._formulas(column, place))
+
+    def _formulas(self, column: Callable[[str], str], place: str) -> list[str]:
+        """Of its operands. A date goes in quotes where the library would take its days for a year."""
+        compares_dates = self.operator in COMPARISONS and any(one.is_date for one in self.operands)
+
+        def written(part: Term) -> str:
+            text = part.formula(column, place)
+            return _dml.string(date_text(part.operands[0])) if compares_dates and UNQUOTED_DATE.fullmatch(text) else text
+
+        return self._operands(written)
 
     def dml(self, column: Callable[[str], str], rows: Callable[[], str]) -> str:
         """`column` gives a column's DML, and `rows` the DML of the dataset that is divided into folds."""
@@ -278,12 +294,12 @@ class _Parser:
         """A string takes its meaning from the column on the other side."""
         if _is_string(node) and not _is_string(other):
             column, text = self.term(other), ast.literal_eval(node)
-            if column.kind == "date":
+            if column.is_date:
                 return Term("constant", (days(text),))
             if column.kind == "text":
                 return Term("constant", (_code(column.operands[0], text, comparison),))
             raise ValueError(f"a filter cannot hold {text!r} here, since '{ast.unparse(other)}' is a {column.kind}")
-        if UNQUOTED_DATE.fullmatch(ast.unparse(node)) and not _is_string(other) and self.term(other).kind == "date":
+        if UNQUOTED_DATE.fullmatch(ast.unparse(node)) and not _is_string(other) and self.term(other).is_date:
             name = ast.unparse(other)
             raise ValueError(f"'{name}' is a date: compare it with one in quotes, as in {name} >= \"2020-01-01\"")
         return self.term(node) if _is_string(other) or ast.dump(node) == ast.dump(other) else self._number(node)

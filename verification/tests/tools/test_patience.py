@@ -70,3 +70,31 @@ def test_the_reason_for_a_503_is_shown(scripted):
     coordinators._exchange = lambda *request: (503, "", reply)
     with pytest.raises(errors.Unavailable, match="lender-15 has yet to connect"):
         Client(coordinators).datasets()
+
+
+def with_first_failing(failure):
+    """Three coordinators, of which the third leads."""
+
+    def exchange(address, *request):
+        if address == "one":
+            raise failure
+        return (200, "", b'{"jobs": []}') if address == "three" else (307, "https://three/v1/jobs", b"")
+
+    urls = [f"https://{name}" for name in ("one", "two", "three")]
+    coordinators = _coordinators.Coordinators(urls, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "token", patience=60)
+    coordinators._exchange = exchange
+    return coordinators
+
+
+def test_calls_with_a_short_deadline_get_past_a_silent_leader():
+    coordinators = with_first_failing(TimeoutError("timed out"))
+    for _ in range(2):
+        with pytest.raises(TimeoutError):
+            coordinators.call("GET", "/v1/jobs", deadline=0)
+    assert coordinators.call("GET", "/v1/jobs", deadline=0) == {"jobs": []}
+
+
+def test_a_coordinator_whose_certificate_is_revoked_is_passed_over():
+    revoked = ssl.SSLCertVerificationError()
+    revoked.verify_message = "certificate revoked"
+    assert Client(with_first_failing(revoked)).jobs() == []

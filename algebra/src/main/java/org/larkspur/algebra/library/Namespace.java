@@ -130,6 +130,7 @@ public final class Namespace {
         String function = call.function();
         int count = call.operands().size();
         Formula first = call.operand(0);
+        requireQuotedDates(call);
         if (function.equals("in") && count > 1) {
             return anyOf(one(first), call.operands().subList(1, count));
         } else if (count == 1 && FUNCTIONS.containsKey(function)) {
@@ -153,6 +154,31 @@ public final class Namespace {
             }
             default -> binary(call);
         };
+    }
+
+    /** A date is a number of days since 1970. So 20220101 lies beyond every date, and the year 1972 is a day in 1975. */
+    private void requireQuotedDates(Formula.Call call) {
+        boolean compares = call.isCallOf("<", "<=", ">", ">=", "==", "!=", "in");
+        for (Formula operand : call.operands()) {
+            if (operand instanceof Formula.Literal(double number)
+                    && ((number >= 1000_01_01 && number <= 9999_12_31 && !call.isCallOf("*", "/"))
+                            || (compares && (isYear(number) || isYear(number / 100))))
+                    && call.operands().stream().anyMatch(this::isDate)) {
+                throw mistake(
+                        "a date meets the number %.0f: put a date in quotes, as in \"2020-01-01\"".formatted(number));
+            }
+        }
+    }
+
+    private static boolean isYear(double number) {
+        return number >= 1900 && number < 2100;
+    }
+
+    private boolean isDate(Formula formula) {
+        return formula instanceof Formula.Call call
+                ? call.isCallOf("fillna", "finite", "min", "max")
+                        && call.operands().stream().anyMatch(this::isDate)
+                : formula instanceof Formula.Name && one(formula).column().kind() == Column.Kind.DATE;
     }
 
     private RowExpr binary(Formula.Call call) {

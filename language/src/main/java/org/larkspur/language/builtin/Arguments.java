@@ -9,11 +9,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.library.Curve;
 import org.larkspur.algebra.library.Formula;
 import org.larkspur.algebra.library.Model;
@@ -28,21 +32,33 @@ import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
+import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Value;
 
 /** What each {@code $name} of one run stands for: the argument as it was given, or what its declared type makes of it. */
 public final class Arguments {
+    /** Ends the name under which a script gets the kinds of an argument's columns. */
+    public static final String KINDS = "_kinds";
+
     private static final int HEX_DIGITS_OF_A_LEVEL = 10;
 
     private final Optional<Signature> signature;
     private final boolean ofTheLibrary;
+    private final boolean readsKinds;
     private final Map<String, Object> given;
     private final Graph graph;
     private final Map<String, Optional<Schema>> schemas = new HashMap<>();
     private Map<String, Supplier<Value>> typed;
 
-    public Arguments(Optional<Signature> signature, boolean ofTheLibrary, Map<String, Object> given, Graph graph) {
+    /** @param readsKinds whether the script asks which columns are text. If not, it may not take them for numbers */
+    public Arguments(
+            Optional<Signature> signature,
+            boolean ofTheLibrary,
+            boolean readsKinds,
+            Map<String, Object> given,
+            Graph graph) {
         this.ofTheLibrary = ofTheLibrary;
+        this.readsKinds = readsKinds;
         this.signature = signature;
         this.given = Map.copyOf(given);
         this.graph = graph;
@@ -136,8 +152,27 @@ public final class Arguments {
             if (!variables.stream().allMatch(variable -> variable.recipe().variesByRow())) {
                 throw Errors.script("a formula names no column", "Name one.");
             }
+            RowExpr.inputsFirst(variables.stream().map(Variable::recipe).toList())
+                    .forEach(this::requireKnownSites);
             return variables;
         });
+    }
+
+    /** A misspelt site would be one that holds no row. */
+    private void requireKnownSites(RowExpr step) {
+        if (step.op() instanceof RowOp.HeldBy(List<SiteId> named)) {
+            List<SiteId> holders = step.datasets().stream()
+                    .flatMap(dataset -> graph.datasets().holdings(dataset).stream())
+                    .map(Holding::site)
+                    .toList();
+            if (!holders.containsAll(named)) {
+                throw Errors.script(
+                        "the job has no rows at a site '%s'"
+                                .formatted(named.getFirst().name()),
+                        "Its sites are "
+                                + Naming.some(holders.stream().map(SiteId::name).toList()) + ".");
+            }
+        }
     }
 
     /** A formula may name the columns of any dataset, and not only of the main one. */
@@ -153,10 +188,13 @@ public final class Arguments {
     private void bindRows(
             Map<String, Supplier<Value>> values, String name, List<Variable> variables, ArgumentRows rows) {
         List<RowExpr> recipes = variables.stream().map(Variable::recipe).toList();
-        values.put(name, () -> rows.of(recipes));
-        values.put(name + "_whole", () -> rows.whole().of(recipes));
+        List<Column> columns = variables.stream().map(Variable::column).toList();
+        boolean marksText = !readsKinds && columns.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT);
+        UnaryOperator<Value> marked = marksText ? new Labels(List.of(), columns)::on : UnaryOperator.identity();
+        values.put(name, () -> marked.apply(rows.of(recipes)));
+        values.put(name + "_whole", () -> marked.apply(rows.whole().of(recipes)));
         values.put(
-                name + "_kinds",
+                name + KINDS,
                 () -> row(variables, variable -> switch (variable.column().kind()) {
                     case NUMBER -> 0;
                     case BOOLEAN -> 1;

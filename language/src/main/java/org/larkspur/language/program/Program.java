@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.algebra.library.Signature;
+import org.larkspur.language.builtin.Arguments;
 import org.larkspur.language.builtin.Resources;
 import org.larkspur.language.syntax.Definition;
 import org.larkspur.language.syntax.ParsedScript;
@@ -16,7 +17,8 @@ public record Program(
         int branches,
         ReadNames readNames,
         Optional<Signature> signature,
-        boolean isOfTheLibrary) {
+        boolean isOfTheLibrary,
+        boolean readsKinds) {
     private static final Program PRELUDE = compile(Resources.prelude(), List.of(), 0, false);
 
     public static Program compile(String text) {
@@ -38,6 +40,7 @@ public record Program(
                 scope.branches(),
                 scope.readNames(),
                 Signature.of(text),
-                Procedures.TEXTS.containsValue(text));
+                Procedures.TEXTS.containsValue(text),
+                text.contains(Arguments.KINDS));
     }
 }

@@ -1,0 +1,14 @@
+# C13: A date compared with 20220101 selected the wrong cohort
+
+**Found by:** an independent model-run test of the clients.
+
+**How it showed.** `where="opened < 20220101"` counted 4,000 rows for 1,996, in Python and in a library formula. A script with the same test is refused.
+
+**Cause.** A date is a number of days. Formulas had no check, and the client's knew years but not eight digits.
+
+**Fix.** `Namespace` refuses a date beside a number of eight digits, and a comparison of one with a year or with a month such as 202201. It looks through `fillna`, `min` and `max`. The client refuses the same comparisons before any job.
+The client sends dates as days, and 1 June 1975 is day 1977. So it now puts in quotes a date whose days look like a year.
+
+**Cost.** A formula cannot compare a date with those numbers of days. In a script, `ifelse(is.na(b), 0, b) >= 19750101` was reported to pass too, and was not mended.
+
+**Tests.** The first two of `test_misread_arguments.py`.
