@@ -49,6 +49,7 @@ public record DataFile(String site, String dataset, Path path) {
             throw new CommandFailure(data + " holds no sites: the files belong in <site>/<dataset>.parquet or .csv");
         }
         requireNoSiteLeftOut(files);
+        StrayFiles.requireNoneBesideSites(data, datasetsOf(files));
         StrayFiles.requireNoMisnamedSchema(
                 data,
                 datasetsOf(files),

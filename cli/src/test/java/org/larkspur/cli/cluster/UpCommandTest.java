@@ -122,6 +122,14 @@ class UpCommandTest {
         upToTheLaunch().failed(Exit.FAILED, name, problem);
     }
 
+    @ParameterizedTest
+    @CsvSource({"east.zip", "loans.csv"})
+    void leavesOutNoExportThatLiesBesideTheSites(String name) throws IOException {
+        write("data/bank/loans.csv", "id\n7\n");
+        write("data/" + name, "id\n8\n");
+        upToTheLaunch().failed(Exit.FAILED, "data/" + name, "in no site's folder");
+    }
+
     @Test
     void letsOtherFilesLieAboveTheSites() throws IOException {
         write("data/bank/loans.csv", "id\n7\n");

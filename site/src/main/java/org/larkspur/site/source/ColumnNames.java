@@ -65,8 +65,34 @@ final class ColumnNames {
                 .toList();
     }
 
+    /**
+     * A setting's entries under the names of their columns, which are matched as a header is.
+     *
+     * @param where the setting's place, for an error
+     * @throws ImportException unless each entry is for a column, and each for another one
+     */
+    static <T> Map<String, T> byColumn(Map<String, T> setting, List<String> columns, String where)
+            throws ImportException {
+        ColumnNames names = new ColumnNames(columns);
+        Map<String, T> matched = new HashMap<>();
+        for (Map.Entry<String, T> entry : setting.entrySet()) {
+            String column = names.match(List.of(entry.getKey())).getFirst();
+            if (!names.exact.contains(column)) {
+                throw new ImportException(
+                        "it has no column '%s', which %s names, or named for an earlier version. Correct that file, or write one without it"
+                                .formatted(column, where));
+            } else if (matched.put(column, entry.getValue()) != null) {
+                throw new ImportException("%s names column '%s' twice".formatted(where, column));
+            }
+        }
+        return matched;
+    }
+
     /** @throws ImportException unless the file has a header, with a name of its own for each column */
     void check(FormatReader reader) throws IOException {
+        if (reader.columns().size() > MAX_COLUMNS) {
+            throw new ImportException("there are more than " + MAX_COLUMNS + " columns");
+        }
         if (!reader.hasKeys() && !exact.containsAll(reader.columns())) {
             String advice = Format.advice("header_line", "the header's line");
             if (isRow(reader.columns())) {
@@ -87,8 +113,6 @@ final class ColumnNames {
         }
         if (reader.columns().isEmpty()) {
             throw new ImportException("there is no column but 'key'");
-        } else if (reader.columns().size() > MAX_COLUMNS) {
-            throw new ImportException("there are more than " + MAX_COLUMNS + " columns");
         }
     }
 

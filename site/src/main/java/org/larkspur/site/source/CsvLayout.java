@@ -72,7 +72,11 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
                 format,
                 above,
                 rows.subList(0, title).stream().anyMatch(row -> filled(row) > 0),
-                fitted(rows.get(title), rows.subList(title + 1, rows.size())));
+                fitted(
+                        rows.get(title),
+                        rows.subList(title + 1, rows.size()),
+                        given,
+                        lines.stream().skip(above + 1L).anyMatch(line -> line.startsWith("\""))));
     }
 
     private static List<String> firstLines(Path file, Format format) throws IOException {
@@ -175,10 +179,23 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         return 0;
     }
 
-    /** With or without empty cells at its end, as the rows have them. */
-    private static List<String> fitted(List<String> header, List<List<String>> rows) {
+    /** With or without empty cells at its end, as the rows have them, or with one for their names. */
+    private static List<String> fitted(List<String> header, List<List<String>> rows, Format given, boolean quoted)
+            throws ImportException {
         int width = usualWidth(rows);
         List<String> fitted = new ArrayList<>(header);
+        if (width == header.size() + 1) {
+            List<List<String>> full = rows.stream()
+                    .filter(row -> row.size() == width && filled(row) > 0)
+                    .toList();
+            if (Boolean.TRUE.equals(given.rowNames())) {
+                fitted.addFirst("");
+            } else if (given.rowNames() == null && mayBeginWithNames(header, full, quoted)) {
+                throw new ImportException(
+                        "its rows have one cell more than its header. Either they begin with row names, as R writes them, or they end with a separator. To say which, "
+                                + Format.advice("row_names", "true or false"));
+            }
+        }
         while (width > 0 && fitted.size() > width && fitted.getLast().isEmpty()) {
             fitted.removeLast();
         }
@@ -186,6 +203,23 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
             fitted.add("");
         }
         return fitted;
+    }
+
+    /** R's row names all differ, and are whole numbers or quoted. A key would then stand one cell further right. */
+    private static boolean mayBeginWithNames(List<String> header, List<List<String>> rows, boolean quoted) {
+        int key = header.indexOf(RowSource.KEY);
+        return rows.stream().noneMatch(row -> has(row, header.size()))
+                && identifies(rows, 0, quoted ? ".+" : "\\d+")
+                && (key < 0 || identifies(rows, key + 1, "-?\\d+|[\\d.]+e\\+\\d+"));
+    }
+
+    private static boolean identifies(List<List<String>> rows, int column, String form) {
+        return rows.stream()
+                        .map(row -> row.get(column))
+                        .filter(Pattern.compile(form).asMatchPredicate())
+                        .distinct()
+                        .count()
+                == rows.size();
     }
 
     private static int usualWidth(List<List<String>> rows) {

@@ -2,6 +2,7 @@ package org.larkspur.site.source;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ final class CsvReader extends FormatReader {
 
     CsvReader(Path file, Format given, ColumnNames names) throws IOException {
         this.file = file;
+        TextFile.requireStatedEncoding(file, given);
         this.layout = CsvLayout.of(file, given, names);
         this.header = names.match(layout.header());
         if (header.size() == 1 && given.separator() != null && header.getFirst().matches(".*[,;\\t|].*")) {
@@ -42,6 +44,11 @@ final class CsvReader extends FormatReader {
     @Override
     Format format() {
         return layout.format();
+    }
+
+    @Override
+    boolean isSeparatedByCommas() {
+        return header.size() > 1 && format().between() == ',';
     }
 
     @Override
@@ -86,6 +93,7 @@ final class CsvReader extends FormatReader {
         private final int[] unnamed;
         private final int keyAt = header.indexOf(RowSource.KEY);
         private final Totals totals;
+        private final LabelledLines labelled;
         private long rows;
         private long statedRows = -1;
         private long firstNote;
@@ -99,7 +107,8 @@ final class CsvReader extends FormatReader {
             this.unnamed = IntStream.range(1, header.size())
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
-            this.totals = new Totals(fields, keyAt >= 0, "line");
+            this.totals = new Totals(fields, keyAt >= 0, format().rows() != null, "line");
+            this.labelled = new LabelledLines(fields, totals, format().rows() != null);
         }
 
         /** What can be done for a line without those above it. It reads no field of this, whose counts change with every row. */
@@ -120,7 +129,8 @@ final class CsvReader extends FormatReader {
                 for (int above = 0; above < layout.linesAbove(); above++) {
                     text.readLine();
                 }
-                try (CsvLines<Line> lines = new CsvLines<>(text, format(), CsvLines.PIECE_CHARACTERS, preparation())) {
+                Reader table = header.size() == 1 ? new OneColumnText(text, format()) : text;
+                try (CsvLines<Line> lines = new CsvLines<>(table, format(), CsvLines.PIECE_CHARACTERS, preparation())) {
                     Line names = lines.next().orElse(held);
                     requireNoSwallowedRows(names.texts, line);
                     line += names.lines;
@@ -148,6 +158,7 @@ final class CsvReader extends FormatReader {
             if (firstNote > 0) {
                 throw new ImportException("line " + firstNote + " looks like a note under the table. Delete it");
             }
+            labelled.requireNoneAtTheEnd();
             totals.requireNone(rows);
             if (statedRows >= 0 && statedRows != rows) {
                 throw new ImportException(
@@ -176,7 +187,6 @@ final class CsvReader extends FormatReader {
         private boolean repeatsHeader(List<String> texts, List<String> above) {
             List<String> names = layout.header();
             return texts.getFirst().endsWith(names.getFirst())
-                    && names.size() > 1
                     && texts.size() == names.size()
                     && texts.subList(1, names.size()).equals(names.subList(1, names.size()))
                     && Spelling.of(texts.getFirst()).equals(Spelling.of(names.getFirst()))
@@ -188,8 +198,9 @@ final class CsvReader extends FormatReader {
         private void send(Line row, long line, boolean last) throws IOException {
             List<String> texts = row.texts;
             requireWidth(texts, line);
-            Optional<String> label = Totals.labelOf(texts, last);
-            if (label.isPresent() && totals.passesOver(label.get(), texts, numbersOf(texts), line, last)) {
+            Optional<String> label = labelled.labelOf(texts);
+            if (label.isPresent()
+                    && labelled.passesOver(label.get(), texts, numbersOf(texts), hasKey(texts), line, last)) {
                 return;
             }
             watchForNotes(texts, line);
@@ -200,6 +211,10 @@ final class CsvReader extends FormatReader {
             totals.add(cells, line);
             sink.accept(keyAt < 0 ? RowSource.FIRST_ROW_NUMBER + rows : key(texts.get(keyAt), line), cells, 0);
             rows++;
+        }
+
+        private boolean hasKey(List<String> texts) {
+            return keyAt >= 0 && KindTally.isValue(texts.get(keyAt));
         }
 
         private double[] numbersOf(List<String> texts) {
@@ -227,7 +242,7 @@ final class CsvReader extends FormatReader {
             if (!lone) {
                 sawLoneCell |= firstNote > 0;
                 firstNote = 0;
-            } else if (firstNote == 0 && !sawLoneCell && totals.isRemark(lead)) {
+            } else if (firstNote == 0 && !sawLoneCell && labelled.isRemark(lead)) {
                 firstNote = line;
             }
         }

@@ -2,12 +2,14 @@ package org.larkspur.site.source;
 
 import java.text.Normalizer;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The ways to write a currency beside an amount: its ISO code, or a sign that several currencies may share. */
 final class CurrencyNames {
@@ -28,10 +30,10 @@ final class CurrencyNames {
         return CODES.contains(unit) || isSign(unit);
     }
 
-    /** Those of some columns' units that are currencies, as they are compared between sites. */
-    static Map<String, String> among(Map<String, String> units) {
+    /** Some columns' units as they are compared between sites. One that is not known, such as TEUR, is compared as it is written. */
+    static Map<String, String> among(Map<String, String> units, List<String> columns) {
         return units.entrySet().stream()
-                .filter(unit -> isCurrency(unit.getValue()))
+                .filter(unit -> columns.contains(unit.getKey()))
                 .collect(Collectors.toMap(Map.Entry::getKey, unit -> codeOf(unit.getValue())));
     }
 
@@ -45,7 +47,8 @@ final class CurrencyNames {
     }
 
     private static String codeOf(String unit) {
-        return USUAL_CODES.getOrDefault(unit, unit);
+        String capitals = unit.strip().toUpperCase(Locale.ROOT);
+        return CODES.contains(capitals) ? capitals : USUAL_CODES.getOrDefault(capitals, unit);
     }
 
     private static String plain(String sign) {
@@ -54,9 +57,10 @@ final class CurrencyNames {
 
     /** At home, and in English. A currency's code begins with its country's. */
     private static Set<String> signsOf(String code) {
+        Currency currency = Currency.getInstance(code);
         return Locale.availableLocales()
                 .filter(locale -> locale.getCountry().equals(code.substring(0, 2)) || locale.equals(Locale.ENGLISH))
-                .map(Currency.getInstance(code)::getSymbol)
+                .flatMap(locale -> Stream.of(currency.getSymbol(locale), currency.getDisplayName(locale)))
                 .map(CurrencyNames::plain)
                 .collect(Collectors.toSet());
     }

@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,14 +35,12 @@ final class DataFiles {
     /** Hadoop's own files, such as _SUCCESS. Snowflake's _NULL_ is a partition, and has rows. */
     private static final Pattern MARKER = Pattern.compile("(?!_NULL_$)_[^=]*|.*_\\$folder\\$");
 
-    /** What may follow a part's name in that of another part: part-1 and part-10, or Hive's 000000_0_copy_1. */
-    private static final Pattern NEXT_PART = Pattern.compile("\\p{XDigit}.*|_copy_\\d+");
-
     /** The log of such a table says which of its files still count. */
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
 
     private static final Pattern JSON_RECORDS = Pattern.compile("\\s*\\[\\s*\\{|\\{.*\\}\\R\\{");
     private static final Pattern NUMBERS_IN_COLUMNS = Pattern.compile("\\s*[-+]?\\d[\\d.,eE+-]*(\\s.*)?");
+    static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final int HEAD_BYTES = 1 << 18;
 
     private DataFiles() {}
@@ -103,34 +100,9 @@ final class DataFiles {
                         .in(folder.relativize(file));
             }
         }
-        requireNoCopy(files.stream().map(folder::relativize).toList());
+        PartNames.requireNoCopy(folder, files.stream().map(folder::relativize).toList());
+        CommitMarkers.requireCurrent(folder, visibleIn(folder));
         return files;
-    }
-
-    /** Without keys, nothing else would show that rows were counted twice. */
-    private static void requireNoCopy(List<Path> parts) throws ImportException {
-        Map<String, Path> stems = new HashMap<>();
-        parts.forEach(part -> stems.putIfAbsent(stem(part.toString()), part));
-        for (Path part : parts) {
-            if (foldersOf(part).anyMatch(StrayFiles::isBackup)) {
-                throw new ImportException("by its folder's name it is a copy. Move it away, or rename that").in(part);
-            }
-            if (part.getNameCount() != parts.getFirst().getNameCount()) {
-                throw new ImportException(
-                        "%s and %s lie at different depths, so one may be a copy. Move it away, or put them side by side"
-                                .formatted(parts.getFirst(), part));
-            }
-            String stem = stem(part.toString());
-            for (int end = 1; end <= stem.length(); end++) {
-                Path original = stems.getOrDefault(stem.substring(0, end), part);
-                if (!original.equals(part)
-                        && !NEXT_PART.matcher(stem.substring(end)).matches()) {
-                    throw new ImportException("by its name it is a copy of " + original
-                                    + ". Move it away or, if it has other rows, give each a number of its own")
-                            .in(part);
-                }
-            }
-        }
     }
 
     /** A name without its ending, such as .csv.gz. */
@@ -150,11 +122,19 @@ final class DataFiles {
         try (Stream<Path> entries = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
             return entries.filter(entry -> !Files.isDirectory(entry)
                             && namesOf(folder.relativize(entry)).noneMatch(name -> name.startsWith(".")))
-                    .sorted()
+                    .map(entry -> Map.entry(paddedNumbers(folder.relativize(entry)), entry))
+                    .sorted(Map.Entry.<String, Path>comparingByKey().thenComparing(Map.Entry.comparingByValue()))
+                    .map(Map.Entry::getValue)
                     .toList();
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
+    }
+
+    /** So that part-2 comes before part-10. */
+    private static String paddedNumbers(Path relative) {
+        return DIGITS.matcher(relative.toString())
+                .replaceAll(run -> "0".repeat(Math.max(0, 20 - run.group().length())) + run.group());
     }
 
     private static boolean isMarker(Path relative) {

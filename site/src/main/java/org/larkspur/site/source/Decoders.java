@@ -20,7 +20,7 @@ final class Decoders {
 
     private static final String IF_TEXT = "If the column is text, give it that kind and its levels in the schema";
 
-    private static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
+    static final Pattern INFINITY = Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
 
     private static final Pattern WHOLE = Pattern.compile("-?\\d+");
 
@@ -28,21 +28,19 @@ final class Decoders {
 
     /**
      * @param rare the values that count as {@link SchemaFile#OTHER}
-     * @param stored the kind that the file gives the column
+     * @param format of this column
      */
-    static FormatReader.Decoder of(Column column, Set<String> rare, Column.Kind stored, Format format) {
+    static FormatReader.Decoder of(Column column, Set<String> rare, FormatReader reader, Format format) {
         FormatReader.Decoder decoder = switch (column.kind()) {
-            case NUMBER -> numbers(column.name(), format);
+            case NUMBER -> numbers(column.name(), format, reader.isSeparatedByCommas());
             case BOOLEAN -> Decoders::flag;
             case DATE -> remembering(text -> date(text, format));
             case TEXT -> {
                 FormatReader.Decoder bySpelling = bySpelling(column, rare);
-                yield stored == Column.Kind.NUMBER ? byValue(column, bySpelling) : bySpelling;
+                yield reader.storedKind(column.name()) == Column.Kind.NUMBER ? byValue(column, bySpelling) : bySpelling;
             }
         };
-        return format.missing().isEmpty()
-                ? decoder
-                : text -> format.missing().contains(text) ? Double.NaN : decoder.decode(text);
+        return format.missing().isEmpty() ? decoder : new MissingMarks(format).before(decoder, column.kind());
     }
 
     /** A column has few different days, and parsing one costs as much as several numbers. */
@@ -60,9 +58,9 @@ final class Decoders {
         };
     }
 
-    private static FormatReader.Decoder numbers(String column, Format format) {
+    private static FormatReader.Decoder numbers(String column, Format format, boolean amongCommas) {
         boolean commas = format.decimal() != null && format.decimal() == ',';
-        boolean doubtful = format.decimal() == null && format.hasOtherSeparator();
+        boolean doubtful = format.decimal() == null && !amongCommas;
         return cell -> {
             if (isMissing(cell, Column.Kind.NUMBER)) {
                 return Double.NaN;
@@ -98,7 +96,7 @@ final class Decoders {
     }
 
     /** Databases write an open end as a date of infinity. */
-    private static double date(String text, Format format) throws BadCell {
+    static double date(String text, Format format) throws BadCell {
         double days = Dates.parse(text);
         if (!Double.isNaN(days) || isMissing(text, Column.Kind.DATE)) {
             return days;

@@ -18,6 +18,8 @@ import java.util.TreeMap;
  * @param firstYear a year of two digits is one of the hundred that begin here
  * @param units for a column of numbers, the currency or unit that may stand beside them
  * @param missing more ways to write a missing cell
+ * @param rowNames whether each row begins with a name for which the header has no cell, as R may write it
+ * @param rows how many the source has, by its owner's word. It settles whether a line is a total, or a part a copy
  */
 public record Format(
         String encoding,
@@ -30,8 +32,11 @@ public record Format(
         DateOrder dates,
         @JsonProperty("first_year") Integer firstYear,
         Map<String, String> units,
-        List<String> missing) {
-    public static final Format NONE = new Format(null, null, null, null, null, null, null, null, null, null, null);
+        List<String> missing,
+        @JsonProperty("row_names") Boolean rowNames,
+        Long rows) {
+    public static final Format NONE =
+            new Format(null, null, null, null, null, null, null, null, null, null, null, null, null);
 
     static final String SUFFIX = ".format.json";
 
@@ -59,6 +64,10 @@ public record Format(
         require(separator == null || "\"\r\n".indexOf(separator) < 0, "\"separator\" cannot be a quote or a line end");
         require(escape == null || escape == '\\' || escape == '"', "\"escape\" must be a backslash or a quote");
         require(headerLine == null || headerLine >= 1, "\"header_line\" is counted from 1");
+        require(rows == null || rows >= 0, "\"rows\" cannot be negative");
+        require(
+                units.values().stream().allMatch(unit -> unit != null && !unit.isBlank()),
+                "\"units\" has an empty unit");
         require(decimal == null || decimal == '.' || decimal == ',', "\"decimal\" must be \".\" or \",\"");
     }
 
@@ -73,6 +82,10 @@ public record Format(
         return "set \"%s\" to %s in <dataset>%s".formatted(setting, values, SUFFIX);
     }
 
+    static String adviceToStateRows() {
+        return advice("rows", "the number of rows that the source system reports,");
+    }
+
     Format withLayout(Character between, Character beforeQuote) {
         return new Format(
                 encoding,
@@ -85,12 +98,44 @@ public record Format(
                 dates,
                 firstYear,
                 units,
-                missing);
+                missing,
+                rowNames,
+                rows);
     }
 
     Format withCells(Character mark, DateOrder order, Map<String, String> beside) {
         return new Format(
-                encoding, separator, escape, headerLine, multiline, mark, percent, order, firstYear, beside, missing);
+                encoding,
+                separator,
+                escape,
+                headerLine,
+                multiline,
+                mark,
+                percent,
+                order,
+                firstYear,
+                beside,
+                missing,
+                rowNames,
+                rows);
+    }
+
+    /** What holds for another file too. */
+    Format withoutRows() {
+        return new Format(
+                encoding,
+                separator,
+                escape,
+                headerLine,
+                multiline,
+                decimal,
+                percent,
+                dates,
+                firstYear,
+                units,
+                missing,
+                rowNames,
+                null);
     }
 
     /** Of a file without a byte-order mark. */
@@ -102,15 +147,10 @@ public record Format(
         return separator == null ? ',' : separator;
     }
 
-    /** Where commas do not separate the cells, 1.234 is as likely to be over a thousand. */
-    boolean hasOtherSeparator() {
-        return separator != null && separator != ',';
-    }
-
     /** For an owner to check: what is unlike a plain CSV file, and could have been taken from the file. */
     public String summary() {
         List<String> parts = new ArrayList<>();
-        if (hasOtherSeparator()) {
+        if (between() != ',') {
             parts.add("cells separated by " + (separator == '\t' ? "tabs" : "'" + separator + "'"));
         }
         if (escape != null && escape == '\\') {

@@ -37,6 +37,15 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
 
     interface Decoder {
         double decode(String text) throws BadCell;
+
+        /**
+         * What a number or a date stands for that the file stores as one.
+         *
+         * @param narrow whether it was stored in 32 bits
+         */
+        default double stored(double value, boolean narrow) throws BadCell {
+            return value;
+        }
     }
 
     private static final class SeenEnough extends RuntimeException {
@@ -72,6 +81,11 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
 
     /** Sends rows that are made of these fields, in this order. */
     abstract void read(List<Field> fields, RowSource.Sink sink) throws IOException;
+
+    /** Only then is 1.234 taken to have a decimal point. */
+    boolean isSeparatedByCommas() {
+        return false;
+    }
 
     /** Whether lines above the header were taken for a title. */
     boolean hasTitle() {

@@ -113,13 +113,19 @@ final class ParquetColumns implements Batches<ParquetColumns.Rows> {
 
     private void fill(Rows rows, int tile, int column, DuckDBReadableVector values) throws ImportException {
         Selected selected = columns.get(column);
+        FormatReader.Decoder decoder = selected.field.decoder();
         int width = columns.size();
         for (int row = 0, at = rows.count * width + column; row < tile; row++, at += width) {
-            rows.cells[at] = switch (selected.cells) {
-                case DOUBLES -> values.getDouble(taken + row);
-                case WIDENED_FLOATS -> Floats.asWritten((float) values.getDouble(taken + row));
-                case TEXT -> FormatReader.decode(selected.field, values.getString(taken + row), "row", done + row + 1);
-            };
+            try {
+                rows.cells[at] = switch (selected.cells) {
+                    case DOUBLES -> decoder.stored(values.getDouble(taken + row), false);
+                    case WIDENED_FLOATS ->
+                        decoder.stored(Floats.asWritten((float) values.getDouble(taken + row)), true);
+                    case TEXT -> decoder.decode(values.getString(taken + row).strip());
+                };
+            } catch (BadCell e) {
+                throw e.at(selected.field.name(), "row " + (done + row + 1));
+            }
         }
     }
 

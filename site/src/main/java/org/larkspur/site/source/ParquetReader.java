@@ -10,10 +10,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,8 +50,9 @@ final class ParquetReader extends FormatReader {
     private final String table;
     private final List<String> header = new ArrayList<>();
     private final Map<String, Stored> stored = new HashMap<>();
+    private final Set<String> oddPeriods = new HashSet<>();
 
-    ParquetReader(Path file, Format format, ColumnNames names) throws ImportException {
+    ParquetReader(Path file, Format format, ColumnNames names) throws IOException {
         this.file = file;
         this.format = format;
         this.literal = DuckDb.literal(file);
@@ -170,8 +173,15 @@ final class ParquetReader extends FormatReader {
 
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
+        for (Field field : fields) {
+            if (oddPeriods.contains(field.name())) {
+                throw new ImportException(
+                        "column '%s' has periods other than calendar days, months, quarters or years. Write it as dates, or put it under 'skip'"
+                                .formatted(field.name()));
+            }
+        }
         boolean keyed = hasKeys();
-        Totals totals = new Totals(fields, keyed, "row");
+        Totals totals = new Totals(fields, keyed, format.rows() != null, "row");
         long[] rows = {0};
         try {
             ParquetRows.send(
@@ -206,10 +216,12 @@ final class ParquetReader extends FormatReader {
         }
     }
 
-    private void describe(ColumnNames names) throws ImportException {
+    private void describe(ColumnNames names) throws IOException {
         try (Connection connection = DuckDb.connect();
                 Statement statement = connection.createStatement()) {
             List<Declared> fields = outermostFields(statement, literal);
+            PageChecksums.verify(file, statement);
+            FrameMetadata frame = new FrameMetadata(statement, literal);
             List<String> matched =
                     names.match(fields.stream().map(Declared::name).toList());
             try (ResultSet description = statement.executeQuery("DESCRIBE SELECT * FROM " + table)) {
@@ -223,11 +235,28 @@ final class ParquetReader extends FormatReader {
                                         "#" + (at + 1),
                                         description.getString("column_type"),
                                         fields.get(at).digits > MOST_EXACT_DIGITS));
+                        if (stored.get(name).type.equals("BIGINT")) {
+                            frame.meaningOf(fields.get(at).name).ifPresent(meaning -> interpret(name, meaning));
+                        }
                     }
                 }
             }
+            frame.key(names).filter(_ -> !header.contains(RowSource.KEY)).ifPresent(key -> {
+                header.add(RowSource.KEY);
+                stored.put(RowSource.KEY, new Stored(key, "BIGINT", false));
+            });
         } catch (SQLException e) {
             throw unreadable(e);
+        }
+    }
+
+    private void interpret(String name, FrameMetadata.Meaning meaning) {
+        if (meaning.expression() == null) {
+            oddPeriods.add(name);
+        } else {
+            stored.put(
+                    name,
+                    new Stored(meaning.expression().replace("@", stored.get(name).reference), meaning.type(), false));
         }
     }
 

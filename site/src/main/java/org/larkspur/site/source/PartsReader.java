@@ -109,6 +109,11 @@ final class PartsReader extends FormatReader {
     }
 
     @Override
+    boolean isSeparatedByCommas() {
+        return parts.stream().allMatch(part -> part.reader.isSeparatedByCommas());
+    }
+
+    @Override
     boolean hasNulls() {
         return parts.stream().allMatch(part -> part.reader.hasNulls());
     }
@@ -126,17 +131,22 @@ final class PartsReader extends FormatReader {
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         boolean keyed = hasKeys();
         long[] rows = {0};
+        boolean mayHaveCopies = !keyed && format.rows() == null && !Field.allObserve(fields);
+        PartContents contents = new PartContents();
         for (Part part : parts) {
+            PartContents.Digest digest = contents.begin(part.name, part.partition);
             try {
-                read(
-                        part,
-                        fields,
-                        (key, cells, from) ->
-                                sink.accept(keyed ? key : RowSource.FIRST_ROW_NUMBER + rows[0]++, cells, from));
+                read(part, fields, (key, cells, from) -> {
+                    if (mayHaveCopies) {
+                        digest.add(cells, from, fields.size());
+                    }
+                    sink.accept(keyed ? key : RowSource.FIRST_ROW_NUMBER + rows[0]++, cells, from);
+                });
             } catch (ImportException e) {
                 throw e.in(part.name);
             }
         }
+        contents.requireNoCopy();
     }
 
     private static void read(Part part, List<Field> fields, RowSource.Sink sink) throws IOException {

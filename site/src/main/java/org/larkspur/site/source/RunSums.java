@@ -113,7 +113,7 @@ final class RunSums {
     }
 
     /** The greatest common divisor: a cent, say, or 500 among round amounts. */
-    private static double unitOf(double[] sizes, double total) {
+    static double unitOf(double[] sizes, double total) {
         double digit = Math.pow(10, Math.ceil(Math.log10(total)) - 13);
         long unit = Math.round(total / digit);
         for (double size : sizes) {

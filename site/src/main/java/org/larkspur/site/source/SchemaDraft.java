@@ -107,9 +107,14 @@ public final class SchemaDraft {
             columns.add(new Column(name, kind, List.copyOf(named)));
         });
         Map<Path, SchemaFile> drafts = new LinkedHashMap<>();
-        files.forEach(file ->
-                drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds))));
-        requireOneCurrency(drafts);
+        for (Path file : files) {
+            try {
+                drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds, skip)));
+            } catch (ImportException e) {
+                throw e.in(file);
+            }
+        }
+        requireOneCurrency(drafts, List.copyOf(kinds.keySet()));
         return drafts;
     }
 
@@ -132,9 +137,9 @@ public final class SchemaDraft {
                         .allMatch(file -> readers.get(file).partitions().contains(column));
     }
 
-    private Format formatOf(Path file, Map<String, Column.Kind> kinds) {
+    private Format formatOf(Path file, Map<String, Column.Kind> kinds, List<String> skip) throws ImportException {
         FormatReader reader = readers.get(file);
-        FormatSurvey survey = new FormatSurvey(reader.format());
+        FormatSurvey survey = new FormatSurvey(reader, skip);
         tallies.forEach((name, parts) -> {
             if (parts.containsKey(file) && reader.storedKind(name) == Column.Kind.TEXT) {
                 survey.add(name, kinds.get(name), parts.get(file));
@@ -143,13 +148,13 @@ public final class SchemaDraft {
         return survey.format();
     }
 
-    private static void requireOneCurrency(Map<Path, SchemaFile> drafts) throws ImportException {
+    private static void requireOneCurrency(Map<Path, SchemaFile> drafts, List<String> columns) throws ImportException {
         Currencies currencies = new Currencies();
         for (Map.Entry<Path, SchemaFile> draft : drafts.entrySet()) {
             SourceFiles.requireSame(
                     currencies,
                     draft.getKey(),
-                    CurrencyNames.among(draft.getValue().format().units()));
+                    CurrencyNames.among(draft.getValue().format().units(), columns));
         }
     }
 
@@ -242,9 +247,9 @@ public final class SchemaDraft {
     }
 
     private static FormatReader.Field observing(FormatReader reader, String name, Consumer<String> observer) {
-        List<String> missing = reader.format().missing();
+        MissingMarks marks = new MissingMarks(reader.format());
         return FormatReader.Field.observing(name, text -> {
-            if (!missing.contains(text)) {
+            if (!marks.include(text)) {
                 observer.accept(text);
             }
         });

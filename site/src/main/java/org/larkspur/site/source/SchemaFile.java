@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -105,11 +106,20 @@ public record SchemaFile(
         return shared.withRare(parse(
                         folder.resolve(dataset + RARE),
                         new TypeReference<>() {},
-                        shared.rare.isEmpty() ? fallback.rare : shared.rare))
+                        shared.rare.isEmpty() ? fallback.rareUnder(shared) : shared.rare))
                 .withFormat(parse(
                         folder.resolve(dataset + Format.SUFFIX),
                         new TypeReference<>() {},
-                        shared.format.equals(Format.NONE) ? fallback.format : shared.format));
+                        (shared.format.equals(Format.NONE) ? fallback : shared).format.withoutRows()));
+    }
+
+    /** Without those of the columns that a later schema has given up. */
+    private Map<String, Set<String>> rareUnder(SchemaFile later) {
+        Map<String, Set<String>> kept = new LinkedHashMap<>(rare);
+        ColumnNames before = expectedNames();
+        ColumnNames after = later.expectedNames();
+        kept.keySet().removeIf(name -> before.isKnown(name) && !after.isKnown(name));
+        return kept;
     }
 
     public static boolean isIn(Path folder, String dataset) {

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,11 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Currencies;
-import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 
 /** The datasets of a folder. The source of each is a file, such as {@code <dataset>.parquet}, or a folder of parts. */
@@ -46,6 +42,9 @@ public final class SourceFiles {
                 throw new ImportException(
                                 "it is one part of an export. Put the parts in a folder that is named after their dataset")
                         .in(source);
+            }
+            if (Files.isDirectory(source) && !SchemaFile.isIn(folder, nameOf(source))) {
+                PartNames.requireAllNumberedOrNone(DataFiles.filesIn(source));
             }
             Path rival = datasets.put(datasetOf(source), source);
             if (rival != null) {
@@ -131,7 +130,7 @@ public final class SourceFiles {
     /** @param source a file, or a folder of parts */
     public static RowSource open(Path source, SchemaFile agreed) throws IOException {
         FormatReader reader = FormatReader.open(source, agreed.format(), agreed.expectedNames());
-        return new Decoded(reader, agreed, agreed.fit(reader.columns(), reader.partitions()));
+        return new DecodedRows(reader, agreed);
     }
 
     /** Starts to load what will read this source, if that takes long. */
@@ -152,47 +151,6 @@ public final class SourceFiles {
         Optional<String> conflict = earlier.conflictWith(source.toString(), named);
         if (conflict.isPresent()) {
             throw new ImportException(conflict.get() + ". " + Currencies.remedy(nameOf(source)));
-        }
-    }
-
-    private record Decoded(FormatReader reader, SchemaFile agreed, Schema schema) implements RowSource {
-        @Override
-        public List<String> columns() {
-            return schema.names();
-        }
-
-        @Override
-        public boolean hasKeys() {
-            return reader.hasKeys();
-        }
-
-        @Override
-        public Map<String, String> currencies() throws IOException {
-            return CurrencyNames.among(FormatSurvey.of(reader, schema.columns()).units());
-        }
-
-        @Override
-        public void sendTo(Sink sink) throws IOException {
-            Format format = FormatSurvey.of(reader, schema.columns());
-            reader.read(
-                    schema.columns().stream()
-                            .map(column -> fieldOf(column, format))
-                            .toList(),
-                    sink);
-        }
-
-        private FormatReader.Field fieldOf(Column column, Format format) {
-            Set<String> rare = agreed.rare().getOrDefault(column.name(), Set.of());
-            Set<String> listed = new HashSet<>(rare);
-            listed.addAll(column.levels());
-            Set<String> levels = column.levels().stream().map(String::strip).collect(Collectors.toSet());
-            listed.removeIf(value -> levels.contains(ParquetReader.unescaped(value.strip())));
-            return new FormatReader.Field(
-                    column.name(),
-                    column.kind(),
-                    listed,
-                    levels,
-                    Decoders.of(column, rare, reader.storedKind(column.name()), format));
         }
     }
 

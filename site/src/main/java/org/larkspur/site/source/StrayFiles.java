@@ -59,6 +59,22 @@ public final class StrayFiles {
         return strays;
     }
 
+    /** @throws ImportException if a file that lies beside the sites' folders looks like data */
+    public static void requireNoneBesideSites(Path data, Set<DatasetName> datasets) throws IOException {
+        for (String stray : unread(data, datasets)) {
+            Path file = data.resolve(stray);
+            if (!Files.isDirectory(file)
+                    && !isBackupOf(stray.toLowerCase(Locale.ROOT), datasets)
+                    && DataFiles.holdsData(file)) {
+                throw new ImportException(
+                                "it would be passed over, since it is in no site's folder. A dataset belongs in <site>/<dataset>.parquet or .csv. Put it there, or move it away")
+                        .in(file);
+            } else if (!Files.exists(file)) {
+                throw new ImportException("it is a link that leads nowhere").in(file);
+            }
+        }
+    }
+
     static boolean isBackup(String name) {
         return BACKUP.matcher(name).matches();
     }

@@ -19,6 +19,9 @@ final class SubtotalSearch {
     /** Matches are believed if they are less likely than this in a file without subtotals. */
     private static final double FALSE_ALARMS = 1e-4;
 
+    /** The same for exact sums among a column's largest cells, where a lone subtotal would be. */
+    private static final double FALSE_DOUBTS = 3e-3;
+
     private static final int STRETCH_CELLS = 1 << 20;
     private static final int FEWEST_STRETCH_ROWS = 256;
     private static final int MOST_STRETCH_ROWS = 1 << 14;
@@ -44,6 +47,7 @@ final class SubtotalSearch {
         final int position;
         final List<Subtotals> cuts =
                 Stream.of(Place.values()).map(Subtotals::new).toList();
+        final LargestCells largest = new LargestCells();
         double[] earlier = {};
         long[] earlierLines = {};
         double repeats;
@@ -68,6 +72,7 @@ final class SubtotalSearch {
                     groups.add(cells[at], where[at]);
                 }
             }
+            largest.add(cells, where, count);
             earlierLines = Arrays.copyOfRange(where, earlier.length, count);
             earlier = Arrays.copyOfRange(cells, earlier.length, count);
             RunSums sums = new RunSums(cells, where, count);
@@ -150,5 +155,10 @@ final class SubtotalSearch {
         return throughout.isEmpty() && column.leastChance * Math.max(1, stretches) < FALSE_ALARMS
                 ? OptionalLong.of(column.lineOfLeast)
                 : throughout;
+    }
+
+    /** After {@link #firstLine}: that of a cell which may be a subtotal, though chance could explain it. */
+    OptionalLong firstDoubtfulLine(int n) {
+        return columns.get(n).largest.firstLine(FALSE_DOUBTS / columns.size());
     }
 }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,9 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.UnsynchronizedBufferedReader;
 
 /** A file of delimited text, which may be compressed with gzip, as lists of cells. */
@@ -46,18 +48,63 @@ final class TextFile {
     }
 
     static BufferedReader open(Path file, Format format) throws IOException {
+        BOMInputStream bytes = bytesOf(file);
+        Charset charset = Charset.forName(Objects.requireNonNullElse(bytes.getBOMCharsetName(), format.charset()));
+        return new BufferedReader(new InputStreamReader(bytes, charset.newDecoder()), BUFFER);
+    }
+
+    private static BOMInputStream bytesOf(Path file) throws IOException {
         boolean compressed = startsWith(file, "\u001f\u008b");
         InputStream bytes = Files.newInputStream(file);
         try {
             BOMInputStream marked = BOMInputStream.builder()
-                    .setInputStream(compressed ? new GZIPInputStream(bytes, BUFFER) : bytes)
+                    .setInputStream(compressed ? unpacked(bytes) : bytes)
                     .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
                     .get();
-            Charset charset = Charset.forName(Objects.requireNonNullElse(marked.getBOMCharsetName(), format.charset()));
-            return new BufferedReader(new InputStreamReader(marked, charset.newDecoder()), BUFFER);
+            marked.getBOM();
+            return marked;
         } catch (IOException e) {
             bytes.close();
-            throw e;
+            throw compressed ? new ZipException() : e;
+        }
+    }
+
+    /** The JDK's own reader ends without a word at whatever follows a member and is not the start of another. */
+    private static InputStream unpacked(InputStream bytes) throws IOException {
+        return new ProxyInputStream(GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(bytes, BUFFER))
+                .setDecompressConcatenated(true)
+                .get()) {
+            @Override
+            protected void handleIOException(IOException e) throws IOException {
+                throw new ZipException();
+            }
+        };
+    }
+
+    /** Nearly any bytes are text in an encoding such as Windows-1252, so reading UTF-8 by that setting would not fail. */
+    static void requireStatedEncoding(Path file, Format format) throws IOException {
+        if (Charset.forName(format.charset()).name().contains("UTF")) {
+            return;
+        }
+        boolean beyondAscii = false;
+        try (BOMInputStream bytes = bytesOf(file);
+                Reader text = new InputStreamReader(bytes, StandardCharsets.UTF_8.newDecoder())) {
+            char[] buffer = new char[BUFFER];
+            for (int count = 0; count >= 0 && !bytes.hasBOM(); count = text.read(buffer)) {
+                for (int at = 0; at < count; at++) {
+                    beyondAscii |= buffer[at] > 0x7f;
+                }
+            }
+        } catch (CharacterCodingException _) {
+            return;
+        } catch (IOException e) {
+            throw explained(e, format, 1);
+        }
+        if (beyondAscii) {
+            throw new ImportException(
+                    "it is text in UTF-8, but its format, or that of the version before, says %s. To read it, %s"
+                            .formatted(format.charset(), Format.advice("encoding", "\"UTF-8\"")));
         }
     }
 
@@ -106,7 +153,8 @@ final class TextFile {
                     "it is not CSV at or after line %d, where a quote is out of place. If quotes are written as \\\", %s"
                             .formatted(line, Format.advice("escape", "\"\\\\\"")));
         } else if (failure instanceof ZipException || failure instanceof EOFException) {
-            return new ImportException("it is compressed, and is damaged or cut short");
+            return new ImportException(
+                    "it is compressed, and is damaged or cut short, or has other bytes after its end");
         }
         return failure;
     }

@@ -1,27 +1,19 @@
 package org.larkspur.site.source;
 
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 
 /** Adds up a file's numbers, to tell a line of totals from a borrower. */
 final class Totals {
-    private static final Pattern LABEL = Pattern.compile(
-            "(?iu)(.* )?((sub-?)?total(s|e|es|t)?|totaal|sum|\\p{L}*summe|gesamt(ergebnis)?|итого|合計|合计)( .*)?:?");
-
-    private static final Pattern AVERAGE = Pattern.compile("(?i)(average|mean|avg|mittelwert|moyenne):?");
-
     /** The cells may be rounded for show, and their total not. */
     static final double ROUNDED_FOR_SHOW = 1e-3;
 
     /** Without a label the numbers alone must leave no doubt: many of them, and a close match. */
     private static final double TOLERANCE = 1e-6;
 
-    private static final int FEWEST_TERMS = 10;
+    static final int FEWEST_TERMS = 10;
     private static final long INFINITY = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
     private final List<FormatReader.Field> fields;
@@ -32,13 +24,17 @@ final class Totals {
     private final long[] lineOfLargest;
     private final long[] terms;
     private final SubtotalSearch subtotals;
+    private final LastRows lastRows;
+    private final boolean counted;
     private final String unit;
 
     /**
      * @param keyed whether the rows have keys, which a subtotal would lack
+     * @param counted whether the owner has stated their number, which a total would exceed
      * @param unit what a place in the file counts: lines or rows
      */
-    Totals(List<FormatReader.Field> fields, boolean keyed, String unit) {
+    Totals(List<FormatReader.Field> fields, boolean keyed, boolean counted, String unit) {
+        this.counted = counted;
         this.unit = unit;
         this.fields = fields;
         this.numeric = IntStream.range(0, fields.size())
@@ -49,28 +45,8 @@ final class Totals {
         this.runnerUp = new double[fields.size()];
         this.lineOfLargest = new long[fields.size()];
         this.terms = new long[fields.size()];
-        this.subtotals = keyed || numeric.length == 0 ? null : new SubtotalSearch(numeric, fields.size());
-    }
-
-    /** The row's first cell that is not empty, if it says "Total" or the like, or in the last row "Average". */
-    static Optional<String> labelOf(List<String> texts, boolean last) {
-        for (String text : texts) {
-            if (!text.isEmpty()) {
-                boolean isLabel = (mayBeLabel(text) && LABEL.matcher(text).matches())
-                        || (last && AVERAGE.matcher(text).matches());
-                return isLabel ? Optional.of(text) : Optional.empty();
-            }
-        }
-        return Optional.empty();
-    }
-
-    /** Spares most rows the pattern. */
-    private static boolean mayBeLabel(String text) {
-        if (!Character.isLetter(text.charAt(0))) {
-            return false;
-        }
-        String lower = text.toLowerCase(Locale.ROOT);
-        return lower.contains("tota") || lower.contains("sum") || lower.contains("gesamt") || lower.charAt(0) > 'ž';
+        this.subtotals = keyed || counted || numeric.length == 0 ? null : new SubtotalSearch(numeric, fields.size());
+        this.lastRows = subtotals == null ? null : new LastRows(numeric);
     }
 
     void add(double[] cells, long line) {
@@ -84,6 +60,7 @@ final class Totals {
         }
         if (subtotals != null) {
             subtotals.add(cells, line);
+            lastRows.add(cells, line);
         }
     }
 
@@ -101,54 +78,37 @@ final class Totals {
         }
     }
 
-    /**
-     * Whether a row with a label is the table's line of totals, which ends it. A draft reads no numbers, and leaves it to
-     * the import to check them.
-     *
-     * @throws ImportException if it is neither that nor a borrower, as with a subtotal
-     */
-    boolean passesOver(String label, List<String> texts, double[] cells, long line, boolean last)
-            throws ImportException {
-        int[] larger = IntStream.of(numeric)
-                .filter(at -> Math.abs(cells[at]) > Math.abs(largest[at]))
-                .toArray();
-        boolean addsUp = IntStream.of(larger)
-                .anyMatch(
-                        at -> terms[at] > 2 && Math.abs(cells[at] - sums[at]) <= ROUNDED_FOR_SHOW * Math.abs(sums[at]));
-        // A firm called Total Wine has other text, and no amount above all the rest.
-        boolean isBorrower = larger.length == 0
-                && !label.matches("(?i)(grand )?totals?:?")
-                && texts.stream().filter(Totals::isWords).count() > 1;
-        if (last && (addsUp || (isDrafting() && !isBorrower))) {
-            return true;
-        } else if (isLevel(label) || isBorrower || (!addsUp && !last)) {
-            return false;
-        }
-        throw new ImportException(
-                "line " + line + " looks like a line of totals, subtotals or averages. Delete such lines");
+    /** Whether some cell is larger than all those above it. */
+    boolean isExceededBy(double[] cells) {
+        return IntStream.of(numeric).anyMatch(at -> Math.abs(cells[at]) > Math.abs(largest[at]));
     }
 
-    /** Whether a cell has words that the schema gives no meaning. */
-    boolean isRemark(String text) {
-        return isWords(text) && !isDrafting() && !isLevel(text);
+    /** The most terms that any of a line's cells is the sum of, being larger than each. */
+    long termsAddedIn(double[] cells) {
+        return IntStream.of(numeric)
+                .filter(at -> Math.abs(cells[at]) > Math.abs(largest[at]) && isSum(cells[at], at))
+                .mapToLong(at -> terms[at])
+                .max()
+                .orElse(0);
     }
 
-    private static boolean isWords(String text) {
-        return text.chars().anyMatch(Character::isLetter)
-                && !Decoders.isMissing(text, Column.Kind.NUMBER)
-                && !KindTally.isValue(text);
+    /** Whether every number of a line is the sum of its column. */
+    boolean agreeWith(double[] cells) {
+        return IntStream.of(numeric).allMatch(at -> Double.isNaN(cells[at]) || isSum(cells[at], at));
     }
 
-    private boolean isLevel(String text) {
-        return fields.stream().anyMatch(field -> field.levels().contains(text));
-    }
-
-    private boolean isDrafting() {
-        return FormatReader.Field.allObserve(fields);
+    /** Each term may have been rounded to the digits that the total shows. */
+    private boolean isSum(double total, int at) {
+        double size = Math.abs(sums[at]);
+        double rounding = Math.min(ROUNDED_FOR_SHOW * size, LastRows.lastDigit(total) * Math.sqrt((double) terms[at]));
+        return Math.abs(total - sums[at]) <= rounding + LastRows.ARITHMETIC * size;
     }
 
     /** Wherever it stands, and whatever it is called, a total is as large as the rest of its column together. */
     void requireNone(long rows) throws ImportException {
+        if (counted) {
+            return;
+        }
         for (int n = 0; n < numeric.length; n++) {
             int at = numeric[n];
             double size = Math.abs(largest[at]);
@@ -156,17 +116,35 @@ final class Totals {
                     && size > 3 * runnerUp[at]
                     && Math.abs(sums[at] - 2 * largest[at]) < TOLERANCE * size) {
                 throw new ImportException(
-                        "%s %d looks like a line of totals: in column '%s' it has the sum of all the others. Delete it"
+                        "%s %d looks like a line of totals: in column '%s' it has the sum of all the others. Delete it or, if it is a borrower, %s"
                                 .formatted(
-                                        unit, lineOfLargest[at], fields.get(at).name()));
+                                        unit, lineOfLargest[at], fields.get(at).name(), Format.adviceToStateRows()));
             }
-            OptionalLong line = subtotals == null ? OptionalLong.empty() : subtotals.firstLine(n);
-            if (line.isPresent()) {
-                throw new ImportException(
-                        "%s %d looks like the first of several subtotals: in column '%s' each has the sum of the %ss beside it. Delete them or, if they are borrowers, give every row a 'key'"
-                                .formatted(
-                                        unit, line.getAsLong(), fields.get(at).name(), unit));
+            if (subtotals != null) {
+                requireNoSubtotal(subtotals.firstLine(n), at);
             }
         }
+        OptionalLong summary = lastRows == null ? OptionalLong.empty() : lastRows.firstSummary();
+        if (summary.isPresent()) {
+            throw maybeSummary(summary.getAsLong());
+        }
+        for (int n = 0; subtotals != null && n < numeric.length; n++) {
+            requireNoSubtotal(subtotals.firstDoubtfulLine(n), numeric[n]);
+        }
+    }
+
+    private void requireNoSubtotal(OptionalLong line, int at) throws ImportException {
+        if (line.isPresent()) {
+            throw new ImportException(
+                    "%s %d looks like the first of several subtotals: in column '%s' each has the sum of the %ss beside it. Delete them or, if they are borrowers, give every row a 'key', or %s"
+                            .formatted(
+                                    unit, line.getAsLong(), fields.get(at).name(), unit, Format.adviceToStateRows()));
+        }
+    }
+
+    ImportException maybeSummary(long line) {
+        return new ImportException(
+                "%s %d looks like a line of totals, subtotals, averages or the like. Delete such lines or, if it is a borrower, %s"
+                        .formatted(unit, line, Format.adviceToStateRows()));
     }
 }

@@ -114,6 +114,8 @@ class CellsTest {
         write(folder.resolve("loans.csv"), "a;b\n1.234;7\n");
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("\"decimal\"");
         write(folder.resolve("loans.csv"), lines("a;b", 30_000, _ -> "1.234;7") + "1;0,5\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("column 'a'", "\"decimal\"");
+        write(folder.resolve("loans.csv"), lines("a;b", 30_000, _ -> "1.234;7") + "0,5;1\n");
         assertThat(Export.in(folder).column(0)).startsWith(1234.0);
     }
 

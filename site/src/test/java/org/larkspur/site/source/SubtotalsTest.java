@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.larkspur.testing.KnownIssue;
 
 class SubtotalsTest {
     private final Random random = new Random(1);
@@ -170,7 +169,6 @@ class SubtotalsTest {
     }
 
     @Test
-    @KnownIssue("L16: subtotals that chance could explain are imported as rows")
     void twoSubtotalsAmongRoundAmountsStopTheImport() {
         List<Double> cells =
                 new ArrayList<>(random.ints(500, 1, 60).mapToObj(i -> 500.0 * i).toList());

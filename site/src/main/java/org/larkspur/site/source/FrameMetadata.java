@@ -1,0 +1,117 @@
+package org.larkspur.site.source;
+
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
+
+/** What Arrow and pandas note in a Parquet file because its own types cannot say it: durations, periods, and keys that are a range. */
+final class FrameMetadata {
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+    private static final long SECONDS_A_DAY = 86_400;
+
+    /**
+     * What a column of 64-bit integers stands for.
+     *
+     * @param expression in SQL, with @ for the column. Null if there is none
+     * @param type of its result
+     */
+    record Meaning(String expression, String type) {}
+
+    private final Map<String, Meaning> meanings = new HashMap<>();
+    private final Map<String, String> ranges = new HashMap<>();
+
+    FrameMetadata(Statement statement, String literal) throws SQLException, ImportException {
+        try (ResultSet notes = statement.executeQuery("SELECT decode(key), decode(value) FROM parquet_kv_metadata("
+                + literal + ") WHERE key IN ('ARROW:schema', 'pandas')")) {
+            while (notes.next()) {
+                if (notes.getString(1).equals("pandas")) {
+                    readPandas(JSON.readTree(notes.getString(2)));
+                } else {
+                    readArrow(ByteBuffer.wrap(Base64.getMimeDecoder().decode(notes.getString(2)))
+                            .order(ByteOrder.LITTLE_ENDIAN));
+                }
+            }
+        } catch (IOException | RuntimeException _) {
+            throw new ImportException("it is damaged where Arrow or pandas noted its columns' types");
+        }
+    }
+
+    Optional<Meaning> meaningOf(String column) {
+        return Optional.ofNullable(meanings.get(column));
+    }
+
+    /** In SQL, if the frame's index is the key, and pandas stored only its start and its step. */
+    Optional<String> key(ColumnNames names) {
+        return ranges.keySet().stream()
+                .filter(name -> names.match(List.of(name)).contains(RowSource.KEY))
+                .map(ranges::get)
+                .findFirst();
+    }
+
+    private void readPandas(JsonNode notes) {
+        for (JsonNode index : notes.path("index_columns")) {
+            if (index.path("kind").asText().equals("range")) {
+                ranges.put(
+                        index.path("name").asText(),
+                        "(" + index.path("start").asLong() + " + (row_number() OVER () - 1) * "
+                                + index.path("step").asLong() + ")");
+            }
+        }
+    }
+
+    /** The message follows its length, which follows a marker unless the writer is old. */
+    private void readArrow(ByteBuffer bytes) throws IOException {
+        bytes.position(bytes.getInt(0) == -1 ? 2 * Integer.BYTES : Integer.BYTES);
+        Schema schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
+        for (int at = 0; at < schema.fieldsLength(); at++) {
+            Field field = schema.fields(at);
+            Map<String, String> extension = new HashMap<>();
+            for (int entry = 0; entry < field.customMetadataLength(); entry++) {
+                extension.put(
+                        field.customMetadata(entry).key(),
+                        field.customMetadata(entry).value());
+            }
+            if (field.typeType() == Type.Duration) {
+                long ticksASecond = Math.powExact(1000L, ((Duration) field.type(new Duration())).unit());
+                // Whole days are taken first, since nanoseconds soon have more digits than a double.
+                String days = "(@ // DAY + @ % DAY / DAY)".replace("DAY", Long.toString(SECONDS_A_DAY * ticksASecond));
+                meanings.put(field.name(), new Meaning(days, "DOUBLE"));
+            } else if ("pandas.period".equals(extension.get("ARROW:extension:name"))) {
+                String frequency = JSON.readTree(extension.get("ARROW:extension:metadata"))
+                        .path("freq")
+                        .asText();
+                meanings.put(field.name(), new Meaning(firstDay(frequency), "DATE"));
+            }
+        }
+    }
+
+    private static String firstDay(String frequency) {
+        String since1970 = switch (frequency) {
+            case "D" -> "to_days";
+            case "M" -> "to_months";
+            case "Q-DEC" -> "to_quarters";
+            case "Y-DEC", "A-DEC" -> "to_years";
+            default -> null;
+        };
+        return since1970 == null ? null : "(DATE '1970-01-01' + " + since1970 + "(@::INTEGER))::DATE";
+    }
+}

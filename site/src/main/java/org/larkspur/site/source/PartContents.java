@@ -1,0 +1,73 @@
+package org.larkspur.site.source;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds a part that has just the rows of another, or of several in a row, in whatever order and format. Without keys, nothing
+ * else would show that they were counted twice.
+ */
+final class PartContents {
+    private final List<Digest> parts = new ArrayList<>();
+
+    /** The hashes of a part's rows are added, so that the digest of several parts is the sum of theirs. */
+    static final class Digest {
+        private final Path name;
+        private final long seed;
+        private long rows;
+        private long sum;
+
+        private Digest(Path name, long seed) {
+            this.name = name;
+            this.seed = seed;
+        }
+
+        void add(double[] cells, int from, int width) {
+            long hash = seed;
+            for (int at = from; at < from + width; at++) {
+                hash = mix(hash, Double.doubleToLongBits(cells[at]));
+            }
+            sum += hash;
+            rows++;
+        }
+    }
+
+    /** @param partition belongs to the part's rows, even if the schema leaves it out */
+    Digest begin(Path name, Map<String, String> partition) {
+        parts.add(new Digest(name, partition.toString().chars().asLongStream().reduce(1, PartContents::mix)));
+        return parts.getLast();
+    }
+
+    private static long mix(long hash, long bits) {
+        long mixed = (hash ^ bits ^ (bits >>> 32)) * 0x9e3779b97f4a7c15L;
+        mixed = (mixed ^ (mixed >>> 29)) * 0xbf58476d1ce4e5b9L;
+        return mixed ^ (mixed >>> 32);
+    }
+
+    void requireNoCopy() throws ImportException {
+        parts.removeIf(part -> part.rows == 0);
+        for (Digest part : parts) {
+            List<Digest> others =
+                    parts.stream().filter(other -> !other.equals(part)).toList();
+            long rows = 0;
+            long sum = 0;
+            int first = 0;
+            for (Digest last : others) {
+                rows += last.rows;
+                sum += last.sum;
+                for (; rows > part.rows; first++) {
+                    rows -= others.get(first).rows;
+                    sum -= others.get(first).sum;
+                }
+                if (rows == part.rows && sum == part.sum) {
+                    String originals = (last.rows == rows ? "" : others.get(first).name + " to ") + last.name;
+                    throw new ImportException(
+                            "%s has the same rows as %s. Move the copy away or, if these are other borrowers, %s"
+                                    .formatted(part.name, originals, Format.adviceToStateRows()));
+                }
+            }
+        }
+    }
+}
