@@ -90,7 +90,8 @@ final class Steps {
                                     decoded.get(),
                                     step.getDeal().getThreshold()),
                             purpose)
-                    .ifPresent(grant -> masked.start(step.getDeal(), purpose, work, grant.lease(), grant.value()));
+                    .ifPresent(grant -> masked.start(
+                            step.getDeal(), purpose.under(grant.lease().policy()), work, grant.lease(), grant.value()));
         } else {
             evaluate(step, purpose, decoded.get());
         }
@@ -148,18 +149,17 @@ final class Steps {
             Purpose purpose,
             Permit permit,
             DecodedWork work,
-            List<Verdict> judged,
+            List<Verdict> verdicts,
             boolean inFull,
             List<Wire.Reuse> reuses) {
         Optional<Refusal> objection = permit.objection().or(() -> masked.objectionTo(reuses));
         Approvals approvals = permit.policy().approvals();
-        List<Verdict> verdicts = permit.covered(approvals, work.work(), judged);
         if (!site.mayServe()) {
             outbox.close();
         } else if (objection.isPresent()) {
             refusals.refuse(purpose, objection.get());
         } else if (permit.isOutdated()
-                || permit.needsProbesUnder(approvals)
+                || permit.needsJudgingUnder(approvals)
                 || (verdicts.stream().anyMatch(OutgoingMessage::isBulky) && !outbox.hasRoomFor(verdicts))) {
             outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else if (!outbox.isClosed()) {
