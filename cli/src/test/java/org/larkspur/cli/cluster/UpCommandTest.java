@@ -133,8 +133,8 @@ class UpCommandTest {
     @Test
     void letsOtherFilesLieAboveTheSites() throws IOException {
         write("data/bank/loans.csv", "id\n7\n");
-        write("data/loans.csv", "id\n7\n");
-        write("data/download.zip", "");
+        write("data/loans.bak", "id,x\n7,1\n8,1\n");
+        write("data/.download.zip", "");
         write("data/schema.md", "# The columns");
         upToTheLaunch().failed(Exit.USAGE, "nobody");
     }

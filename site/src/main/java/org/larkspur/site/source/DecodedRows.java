@@ -49,6 +49,13 @@ final class DecodedRows implements RowSource {
     }
 
     @Override
+    public boolean showsDecimalCommaAmongCommas() throws IOException {
+        return reader.isSeparatedByCommas()
+                && reader.format().decimal() == null
+                && Character.valueOf(',').equals(survey().format().decimal());
+    }
+
+    @Override
     public void sendTo(Sink sink) throws IOException {
         Map<String, Format> formats = survey().byColumn(columns());
         long[] rows = {0};

@@ -18,6 +18,7 @@ final class PartContents {
         private final long seed;
         private long rows;
         private long sum;
+        private boolean varied;
 
         private Digest(Path name, long seed) {
             this.name = name;
@@ -29,6 +30,7 @@ final class PartContents {
             for (int at = from; at < from + width; at++) {
                 hash = mix(hash, Double.doubleToLongBits(cells[at]));
             }
+            varied |= sum != rows * hash;
             sum += hash;
             rows++;
         }
@@ -49,6 +51,10 @@ final class PartContents {
     void requireNoCopy() throws ImportException {
         parts.removeIf(part -> part.rows == 0);
         for (Digest part : parts) {
+            // One row over and over, as in a month without defaults, shows that different borrowers have that row.
+            if (part.rows > 1 && !part.varied) {
+                continue;
+            }
             List<Digest> others =
                     parts.stream().filter(other -> !other.equals(part)).toList();
             long rows = 0;

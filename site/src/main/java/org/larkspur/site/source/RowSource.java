@@ -29,6 +29,14 @@ public interface RowSource {
         return Map.of();
     }
 
+    /**
+     * Whether only its cells showed a decimal comma, and commas also separate them. A later file must be read so too, or its 12.500 would
+     * be 12.5.
+     */
+    default boolean showsDecimalCommaAmongCommas() throws IOException {
+        return false;
+    }
+
     void sendTo(Sink sink) throws IOException;
 
     interface Sink {

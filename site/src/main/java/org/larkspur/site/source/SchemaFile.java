@@ -185,6 +185,10 @@ public record SchemaFile(
         return new SchemaFile(columns, skip, rare, usualOrder, own);
     }
 
+    public SchemaFile withDecimalComma() {
+        return withFormat(format.withCells(',', format.dates(), format.units()));
+    }
+
     /** A name under {@code skip} must be exact, unless the other columns are listed too. */
     ColumnNames expectedNames() {
         return new ColumnNames(Stream.of(

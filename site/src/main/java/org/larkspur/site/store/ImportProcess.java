@@ -29,7 +29,7 @@ public final class ImportProcess {
 
     record Task(Path source, Path schema, TableDraft draft) {}
 
-    record Written(TableId table, Map<String, String> currencies) {}
+    record Written(TableId table, Map<String, String> currencies, boolean keepsDecimalComma) {}
 
     /** @return each task's table, in order */
     static List<Written> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
@@ -94,7 +94,9 @@ public final class ImportProcess {
                 RowSource source = SourceFiles.open(
                         Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
-                reports.println(WRITTEN + json.writeValueAsString(new Written(table, source.currencies())));
+                reports.println(WRITTEN
+                        + json.writeValueAsString(
+                                new Written(table, source.currencies(), source.showsDecimalCommaAmongCommas())));
             }
         } catch (ImportException e) {
             reports.println(REFUSED + e.getMessage().replaceAll("\\R", " "));

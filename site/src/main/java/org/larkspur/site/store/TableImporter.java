@@ -115,7 +115,12 @@ final class TableImporter {
             Origin origin = origins.get(i);
             ImportProcess.Written written = tables.get(i);
             install(origin.draft(), written.table(), SegmentList.EMPTY);
-            parts.add(new Part(origin.dataset(), written.table(), origin.schema(), written.currencies()));
+            String schema = origin.schema();
+            if (written.keepsDecimalComma()) {
+                SchemaFile given = SchemaFile.read(archive.schema(schema), SchemaFile.NONE);
+                schema = archive.keepSchema(given.withDecimalComma().json());
+            }
+            parts.add(new Part(origin.dataset(), written.table(), schema, written.currencies()));
         }
         return parts;
     }

@@ -61,6 +61,18 @@ class TableImporterTest {
         }
     }
 
+    @Test
+    void aDecimalCommaAmongCommasHoldsForAVersionWithoutDecimals() throws Exception {
+        Path first = Files.createDirectory(root.resolve("first"));
+        Path next = Files.createDirectory(root.resolve("next"));
+        Files.writeString(first.resolve("loans.csv"), "a,b\n" + "\"12.500,25\",7\n".repeat(80));
+        Files.writeString(next.resolve("loans.csv"), "a,b\n" + "12.500,7\n".repeat(80));
+        try (SiteStore store = SiteStore.open(new Disks(root).settings(Duration.ZERO), first)) {
+            store.publish(next);
+            assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(12_500);
+        }
+    }
+
     private Path parts(String version, String row) throws IOException {
         Path folder = Files.createDirectories(root.resolve(version).resolve("loans"));
         for (String part : new String[] {"part-0.csv", "part-1.csv"}) {
