@@ -36,6 +36,9 @@ final class PartNames {
             }
             requireOwnName(part, stems);
         }
+        if (!SchemaFile.isIn(folder.toAbsolutePath().getParent(), SourceFiles.nameOf(folder))) {
+            requireAllNumberedOrNone(parts);
+        }
     }
 
     /** Words after another part's name make a copy's, as in "part-1 (2)". So do words before a numbered one, as in "Copy of part-1". */
@@ -61,7 +64,7 @@ final class PartNames {
     }
 
     /** For a folder without a schema, where loans.csv beside part-1.csv may be all the parts in one. */
-    static void requireAllNumberedOrNone(List<Path> parts) throws ImportException {
+    private static void requireAllNumberedOrNone(List<Path> parts) throws ImportException {
         Optional<Path> odd = parts.stream().filter(part -> !isNumbered(part)).findFirst();
         if (odd.isPresent() && parts.stream().anyMatch(PartNames::isNumbered)) {
             throw new ImportException(

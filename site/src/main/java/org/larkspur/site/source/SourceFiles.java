@@ -43,9 +43,6 @@ public final class SourceFiles {
                                 "it is one part of an export. Put the parts in a folder that is named after their dataset")
                         .in(source);
             }
-            if (Files.isDirectory(source) && !SchemaFile.isIn(folder, nameOf(source))) {
-                PartNames.requireAllNumberedOrNone(DataFiles.filesIn(source));
-            }
             Path rival = datasets.put(datasetOf(source), source);
             if (rival != null) {
                 throw new ImportException("the same dataset is also in " + rival.getFileName()).in(source);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 class SubtotalsTest {
     private final Random random = new Random(1);
@@ -175,6 +176,16 @@ class SubtotalsTest {
         cells.add(230, sum(cells.subList(200, 230)));
         cells.add(261, sum(cells.subList(231, 261)));
         assertRefusedAt(232, cells);
+    }
+
+    @Test
+    @KnownIssue("L16: a subtotal of round amounts that is no larger than some loans is imported as a row")
+    void aSubtotalOfAFewRoundAmountsStopsTheImport() {
+        List<Double> cells =
+                new ArrayList<>(random.ints(500, 1, 60).mapToObj(i -> 500.0 * i).toList());
+        cells.set(7, 250_000.0);
+        cells.add(204, sum(cells.subList(200, 204)));
+        assertRefusedAt(206, cells);
     }
 
     @Test

@@ -1,0 +1,13 @@
+# I10: a month in UTF-8 was read as Windows-1252
+
+**Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
+
+**How it showed.** `Köln` became `(other)` in an append.
+
+**Cause.** The setting carried over, and nearly any bytes are text in a one-byte encoding.
+
+**Fix.** Under an encoding that is not Unicode, a file that is valid UTF-8 and not all ASCII is refused, with the setting named.
+
+**Test.** `SettingsTest.utf8IsNotReadInAnotherEncoding`.
+
+**Cost.** One more reading, up to the first byte that is not UTF-8. A single file that mixes both encodings is still read by the setting.
