@@ -4,32 +4,43 @@ import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
-import java.util.concurrent.TimeoutException;
+import java.lang.reflect.Method;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test that asserts the right behaviour, and fails because of a bug listed in docs/known-issues.md. The test
- * runs, and a failed assertion or a timeout is reported as a skip. Whoever fixes the bug removes the mark.
+ * Marks a test that asserts the right behaviour, and fails because of a bug in the README's known issues. The test runs, and
+ * the bug's own symptom is reported as a skip. Any other failure fails it, and so does a pass.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
-@ExtendWith(KnownIssue.SkipOnFailure.class)
+@ExtendWith(KnownIssue.SkipOnSymptom.class)
 public @interface KnownIssue {
     /** The bug's id, and what goes wrong. */
     String value();
 
-    /** Any other exception still fails the test, which then no longer shows its bug. */
-    final class SkipOnFailure implements TestExecutionExceptionHandler {
+    /** A pattern for the message of the assertion that shows the bug. */
+    String symptom();
+
+    final class SkipOnSymptom implements InvocationInterceptor {
         @Override
-        public void handleTestExecutionException(ExtensionContext test, Throwable failure) throws Throwable {
-            if (failure instanceof AssertionError || failure instanceof TimeoutException) {
-                KnownIssue issue = test.getRequiredTestMethod().getAnnotation(KnownIssue.class);
-                throw new TestAbortedException("Known issue " + issue.value() + "\n" + failure.getMessage(), failure);
+        public void interceptTestMethod(
+                Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
+                throws Throwable {
+            KnownIssue issue = call.getExecutable().getAnnotation(KnownIssue.class);
+            try {
+                test.proceed();
+            } catch (AssertionError failure) {
+                String message = String.valueOf(failure.getMessage());
+                throw Pattern.compile(issue.symptom()).matcher(message).find()
+                        ? new TestAbortedException("Known issue " + issue.value() + "\n" + message, failure)
+                        : failure;
             }
-            throw failure;
+            throw new AssertionError("The test no longer shows " + issue.value());
         }
     }
 }
