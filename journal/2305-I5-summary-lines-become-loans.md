@@ -10,10 +10,10 @@
 
 - `LabelledLines` drops only a last line without key or level in which every number is its column's sum, to the digits shown. Other labelled lines are refused.
 - `LastRows` refuses a keyless closing line of sums or means, under any label and in Parquet.
-- `LargestCells` refuses a keyless column whose largest cells are exact sums of ten or more neighbours, if they are twice all the rest or unlikely at 0.3% a file.
+- `LargestCells` refuses a keyless column whose largest cells are exact sums of ten or more neighbours, if they are three times all the rest or unlikely at 0.3% a file.
 
 **Test.** `EachRowOnceTest`, and `SubtotalsTest.twoSubtotalsAmongRoundAmountsStopTheImport`, which was expected to fail.
 
-**Cost.** A `Total` line with an average in its column of rates is now refused. Some honest keyless files need `rows`. Unlabelled subtotals of round amounts that are no larger than the largest loans still pass.
+**Cost.** A `Total` line with an average in its column of rates is now refused. Some honest keyless files need `rows`: 7 of 2,700 random ones with four columns of nine kinds, all 7 among the 300 of lognormal multiples of 500. Unlabelled subtotals of round amounts that do not stand out so far still pass.
 
-**Tried, or turned down.** Refusing every exact run of ten terms would close L16, but among skewed multiples of 500 a large loan is such a sum a few times in a hundred, so that most large honest files would need a setting. That is an estimate, and the rule was not built.
+**Tried, or turned down.** Refusing every exact run of ten terms would close L16, but among skewed multiples of 500 a large loan is such a sum a few times in a hundred, so that most large honest files would need a setting. That is an estimate, and the rule was not built. A first version asked only for twice the rest, counted small integers as amounts, and refused 38 of the 2,700.

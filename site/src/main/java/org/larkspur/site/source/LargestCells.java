@@ -15,7 +15,7 @@ final class LargestCells {
     private static final int LONGEST_RUN = 4096;
 
     /** Below this, whole numbers are counts. Any large count is likely to be the sum of its neighbours. */
-    private static final int LEAST_AMOUNT = 10;
+    private static final int LEAST_AMOUNT = 100;
 
     /**
      * @param terms of the run that it is the sum of, or 0
@@ -72,7 +72,7 @@ final class LargestCells {
         return new Cell(line, size, 0, 1);
     }
 
-    /** The first line of some such sums, if they are over twice as large as every other cell, or less likely than this. */
+    /** The first line of some such sums, if they are over three times as large as every other cell, or less likely than this. */
     OptionalLong firstLine(double mostChance) {
         double chance = 1;
         long first = Long.MAX_VALUE;
@@ -85,10 +85,10 @@ final class LargestCells {
                 others++;
                 continue;
             }
-            chance *= cell.chance * (others + 1);
+            chance *= cell.chance * (others + 1) * (rank + 1);
             first = Math.min(first, cell.line);
             boolean standsOut =
-                    others == 0 && cell.size > 2 * largest.get(rank + 1).size && cell.size >= LEAST_AMOUNT * cell.terms;
+                    others == 0 && cell.size > 3 * largest.get(rank + 1).size && cell.size >= LEAST_AMOUNT * cell.terms;
             if (standsOut || chance < mostChance) {
                 return OptionalLong.of(first);
             }
