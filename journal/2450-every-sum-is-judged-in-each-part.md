@@ -43,6 +43,8 @@ Five decisions shape it.
 **Step 6.** The rule binds answers of the same term. Two bins with different edges are different terms. `sharedBins` nests the bins of all cohorts for one version and one set of sites, but edges move with both,
 and `histogram`, `describe` and `psi` partition each cohort afresh. Let a node of the grid of `roundNumbers` split only if all its children are lawful. The site could then check the edges of a fragment itself.
 
+**Masked products** are judged only side by side. A cell that pairs one site's test with the other's column is not counted in parts.
+
 **Step 7.** `RarePair` still covers a sparse amount in a GLM's gradient, where the label less the prediction has no factors. To replace it, carry factors through sums, for amounts only. At 50 rows in place of 3 that will refuse
 ordinary fits, so measure it first. `RareValue` covers different curves of one column, which are different terms. No count in a part depends on `$data_guarded` any more, but the blur, the fixed fill, the shared edges and the bins of curves do.
 
@@ -59,4 +61,5 @@ ordinary fits, so measure it first. `RareValue` covers different curves of one c
 - A part needs 50 rows for each bin, level, class and column with gaps. The library's test book had to grow from 9,000 rows to 27,000 to keep a level of 3% apart in three years, at a lender with 44% of the rows.
 - A table of moments with one thin set is refused whole, and the job takes its sums from the rows instead. Withholding only those columns would keep the plan.
 - A set is read from the last row back until each part has enough, which is mostly one block. An empty or rare set reads its columns once for each version, on one thread of the gateway, even at a site with workers.
+- A test of a value that a loop has carried through over 4,096 steps, or whose recipe has over 32,768 columns in all, is refused as too large if the rows have several parts.
 - The burst under approvals has not been timed.

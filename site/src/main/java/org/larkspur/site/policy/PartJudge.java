@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 final class PartJudge {
     private static final Logger LOG = LoggerFactory.getLogger(PartJudge.class);
 
+    /** Over all the steps of its recipes. Each takes 8 kB for a block. */
+    private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
+
     /** The sets behind the fragment at one position of the step. */
     private record Sum(int position, boolean isProbe, List<SummedSet> sets) {}
 
@@ -128,9 +131,9 @@ final class PartJudge {
             return Optional.empty();
         }
         Set<SummedSet> sets = new SummedSets(fragment, filters, snapshot, columns::isAmount).behind(released);
-        if (lacksRecipe(steps)
+        if (cannotBeRead(steps)
                 && sets.removeIf(
-                        set -> lacksRecipe(RowExpr.inputsFirst(set.recipes().toList())))
+                        set -> cannotBeRead(RowExpr.inputsFirst(set.recipes().toList())))
                 && isDivided) {
             return Optional.of(Refusal.TOO_LARGE);
         }
@@ -267,7 +270,8 @@ final class PartJudge {
         return Bound.countedBy(fragment).isPresent() && Bound.isConfirmedBy(((Cells) released).values(), table.rows());
     }
 
-    private static boolean lacksRecipe(List<RowExpr> steps) {
-        return steps.stream().anyMatch(step -> step.op() instanceof RowOp.Recall);
+    private static boolean cannotBeRead(List<RowExpr> steps) {
+        return steps.stream().anyMatch(step -> step.op() instanceof RowOp.Recall)
+                || steps.stream().mapToLong(RowExpr::cols).sum() > MOST_COLUMNS_OF_A_SET;
     }
 }
