@@ -66,6 +66,6 @@ def test_the_unit_of_the_weights_selects_no_column(client):
 def test_a_grid_whose_fits_end_in_any_order(client):
     """Some pairs are too rare for a Hessian, so rounding decides how many steps each fit takes."""
     columns = ["risk", "used", "months", "age", "home"]
-    search = GridSearchCV(Ridge(impute="fixed", client=client), {"alpha": [0, 1000]}, cv=3, seed=7, refit=False)
+    search = GridSearchCV(Ridge(impute="fixed", merge_levels=True, client=client), {"alpha": [0, 1000]}, cv=3, seed=7, refit=False)
     search.fit("loans", "margin", columns)
     assert search.best_params_ == {"alpha": 0} and search.best_score_ == pytest.approx(-4, rel=0.05)

@@ -143,7 +143,11 @@ final class SummedSets {
                     .filter(stored -> others.isEmpty() || isAmount.test(stored))
                     .isPresent()) {
                 sets.add(SummedSet.where(others).summing(factor));
-                if (others.size() == 1) {
+                // Only beside a 0/1 factor does the sum over the other rows follow by subtraction.
+                if (others.size() == 1
+                        && others.stream()
+                                .flatMap(other -> StoredColumn.of(other).stream())
+                                .allMatch(other -> other.isFlagIn(snapshot))) {
                     sets.add(SummedSet.outside(others).summing(factor));
                 }
             }
@@ -179,12 +183,18 @@ final class SummedSets {
         }
         boolean chooses = column.step().op() instanceof RowOp.Choose;
         if (varying.isEmpty()) {
-            return column.step().op() instanceof RowOp.Recall ? Optional.of(Set.of()) : Optional.empty();
+            // A score is no constant even at a fit's start. As at the gate, the first gradient needs no defaults in
+            // every level.
+            return column.step().op() instanceof RowOp.Recall || column.step().op() instanceof RowOp.Product
+                    ? Optional.of(Set.of())
+                    : Optional.empty();
         } else if (column.is(BinaryOp.MULTIPLY) || (chooses && varying.size() < 3)) {
             return Optional.of(productOf(inputs, depth));
         }
-        boolean followsFirst =
-                chooses || column.is(BinaryOp.DIVIDE) || varying.stream().allMatch(varying.getFirst()::equals);
+        boolean followsFirst = chooses
+                || column.is(BinaryOp.DIVIDE)
+                || varying.size() == 1
+                || (varying.getFirst().size() == 1 && varying.stream().allMatch(varying.getFirst()::equals));
         return Optional.of(followsFirst ? varying.getFirst() : Set.of());
     }
 

@@ -92,6 +92,27 @@ class PartRuleTest {
     }
 
     @Test
+    void aGradientNeedsNoDefaultsInEachLevel() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        RowExpr level = site.test("debt", BinaryOp.LESS, 25);
+        RowExpr bad = site.test("other", BinaryOp.LESS, 2500);
+        RowExpr residual =
+                bad.zip(BinaryOp.SUBTRACT, level.times(Matrix.scalar(0)).map(UnaryOp.SIGMOID));
+
+        assertCleared(site.sum(level.zip(BinaryOp.MULTIPLY, residual), isLong()));
+        assertRefused(site.sum(level.zip(BinaryOp.MULTIPLY, bad), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
+    void anAmountMayBeZeroInAFewRowsOfASegment() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+
+        assertCleared(site.sum(site.column("debt").zip(BinaryOp.MULTIPLY, site.column("income")), isLong()));
+    }
+
+    @Test
     void aBinWaitsForEnoughNewRows() throws IOException {
         add(0, 3000);
         open(50, "");
