@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
@@ -89,6 +90,27 @@ class PartRuleTest {
         assertCleared(site.sum(terms));
         assertRefused(site.sum(terms, isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
         assertCleared(site.sum(RowExpr.source(LOANS, 4).select(INCOME, OTHER).select(0), isLong()));
+    }
+
+    @Test
+    void aGradientNeedsNoDefaultsInEachLevel() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        RowExpr level = site.test("debt", BinaryOp.LESS, 25);
+        RowExpr bad = site.test("other", BinaryOp.LESS, 2500);
+        RowExpr residual =
+                bad.zip(BinaryOp.SUBTRACT, level.times(Matrix.scalar(0)).map(UnaryOp.SIGMOID));
+
+        assertCleared(site.sum(level.zip(BinaryOp.MULTIPLY, residual), isLong()));
+        assertRefused(site.sum(level.zip(BinaryOp.MULTIPLY, bad), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
+    void anAmountMayBeZeroInAFewRowsOfASegment() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+
+        assertCleared(site.sum(site.column("debt").zip(BinaryOp.MULTIPLY, site.column("income")), isLong()));
     }
 
     @Test
