@@ -719,6 +719,7 @@ One entry for each bug, under its id.
 | [2017](2017-G17-a-restored-job-reuses-its-stamps.md) | G17: a restored job used its stamps again |
 | [2018](2018-G18-an-old-log-segment-stayed-in-one-copy.md) | G18: An old segment of the boundary log that was deleted from one copy was not restored |
 | [2060](2060-N9-a-failed-checkpoint-counts-as-durable.md) | N9: a checkpoint that failed was reported as durable |
+| [2071](2071-one-restored-coordinator-keeps-its-mark-of-loss.md) | A coordinator that alone was restored kept its mark of a lost history |
 | [2101](2101-E1-a-moved-pivot-rounds-a-small-group-away.md) | E1: a moved pivot rounded a small group's sum away |
 | [2102](2102-E2-past-its-limits-the-range-check-is-off.md) | E2: past its limits the range check was off, and the job completed |
 | [2103](2103-E3-is-code-takes-values-between-codes.md) | E3: `is.code` was true between two neighbouring codes |
@@ -741,9 +742,27 @@ One entry for each bug, under its id.
 | [2210](2210-C10-what-the-policy-lists-is-denied.md) | C10: a listed weight, and a declared segment of a one-column dataset, were denied |
 | [2211](2211-C11-means-merges-levels-without-gaps.md) | C11: `means(by=)` merged levels that every site would release |
 | [2212](2212-C12-the-search-for-bins-ends-early.md) | C12: The search for bins ended at about the eighth digit |
+| [2213](2213-C13-a-date-meets-a-bare-number.md) | C13: A date compared with 20220101 selected the wrong cohort |
+| [2214](2214-C14-procedures-compute-with-text-codes.md) | C14: Procedures computed with a text column's codes |
+| [2215](2215-C15-polling-never-leaves-a-silent-leader.md) | C15: A client that polled with a short timeout never left a silent leader |
+| [2216](2216-C16-conjugate-gradient-stops-beside-a-large-column.md) | C16: `ridge_cg` gave about 0 for every coefficient beside a very large column |
+| [2217](2217-C17-a-misspelt-site-in-a-formula.md) | C17: `site(...)` in a formula took a name that is no site's |
 | [2250](2250-the-same-fits-under-both-policies.md) | The same fits under both policies |
 | [2251](2251-a-condition-makes-non-events-of-gaps.md) | A label that is a condition made non-events of rows without an outcome |
+| [2301](2301-I1-two-currencies-are-added.md) | I1: two currencies were added if a header differed in case |
+| [2302](2302-I2-missing-marks-are-ignored-in-parquet.md) | I2: marks for missing cells were ignored in Parquet |
 | [2303](2303-I3-a-repeated-append-doubles-a-month.md) | I3: running an append twice added a month twice |
+| [2304](2304-I4-a-copy-among-the-parts-counts-twice.md) | I4: a copy among the parts was counted twice |
+| [2305](2305-I5-summary-lines-become-loans.md) | I5: summary lines became loans, and a loan was dropped as a total |
+| [2306](2306-I6-thousands-are-taken-for-decimals.md) | I6: `12.500` was read as 12.5 |
+| [2307](2307-I7-durations-are-raw-ticks.md) | I7: durations were read as raw ticks |
+| [2308](2308-I8-damaged-files-are-served.md) | I8: damaged Parquet and gzip files were served |
+| [2309](2309-I9-the-level-nat-is-missing.md) | I9: the level `NAT` became a missing cell |
+| [2310](2310-I10-utf-8-is-read-as-windows-1252.md) | I10: a month in UTF-8 was read as Windows-1252 |
+| [2311](2311-I11-an-export-beside-the-sites-is-left-out.md) | I11: an export beside the sites' folders was left out |
+| [2312](2312-I12-row-names-shift-the-columns.md) | I12: R's row names shifted every column |
+| [2313](2313-I13-empty-lines-are-rows.md) | I13: empty lines were rows in a file of one column |
+| [2314](2314-I14-part-10-comes-before-part-2.md) | I14: `part-10` was read before `part-2` |
 | [2315](2315-I15-a-repeated-append-after-a-correction.md) | I15: an append that was repeated after a correction or an erasure doubled its rows |
 | [2316](2316-I16-an-interrupted-append-reads-half-a-file.md) | I16: an interrupted append read a file that was being exported again |
 | [2401](2401-X1-class-weights-are-a-free-threshold.md) | X1: class weights were a free threshold in any numeric column |
@@ -757,16 +776,19 @@ One entry for each bug, under its id.
 | [2409](2409-X9-named-sites-steer-an-approved-script.md) | X9: any analyst could steer an approved fit by naming its sites |
 | [2411](2411-X11-repeats-defeat-an-erasure.md) | X11: repeats kept an erased borrower on the disks, and in answers |
 | [2450](2450-every-sum-is-judged-in-each-part.md) | Every sum is judged in each part |
+| [2504](2504-T4-a-revoked-coordinator-stops-python.md) | T4: One revoked or expired coordinator stopped every Python client |
 | [2505](2505-T5-a-bad-sector-stops-a-coordinator.md) | T5: one unreadable sector, or one bit of a header, stopped a coordinator for good |
 | [2506](2506-T6-an-emptied-follower-is-never-refilled.md) | T6: an emptied follower was never refilled by a leader with a damaged database |
 | [2507](2507-T7-a-site-stays-down-and-names-no-file.md) | T7: a site stayed down, and its error named no file |
 | [2509](2509-T9-no-start-without-the-log-after-a-busy-crash.md) | T9: a lone coordinator that was killed while busy did not start without its log |
 | [2510](2510-T10-a-flipped-key-fails-joins.md) | T10: one flipped bit at a partner failed joins with KEY_MISMATCH |
+| [2511](2511-T11-too-many-columns-are-refused-slowly.md) | T11: a file of 200,000 columns was not refused within 75 s |
 | [2512](2512-T12-loops-that-update-x-filled-the-heap.md) | T12: Short loops that update X filled the coordinator's heap |
 | [2514](2514-T14-a-restart-stranded-requests.md) | T14: A request that arrived as a coordinator restarted itself got no answer |
 | [2515](2515-T15-the-heaps-limit-is-called-instability.md) | T15: the heap's limit was called instability |
 | [2516](2516-T16-an-old-policy-comes-back-from-the-ledger.md) | T16: a site's old policy came back from the ledger, and refused a job |
 | [2517](2517-T17-a-later-lender-fails-a-resumed-job.md) | T17: a resumed job was denied once a second lender had published its dataset |
+| [2518](2518-T18-waiting-jobs-keep-their-room.md) | T18: Jobs that wait for a lost site keep their room at the others |
 | [2519](2519-T19-a-revocation-from-the-future.md) | T19: A revocation made under a fast clock shut out sites that were not revoked |
 | [2601](2601-M1-a-cancel-hit-another-job.md) | M1: An operator's Cancel ended another analyst's job |
 | [2602](2602-M2-the-console-showed-what-was-not-so.md) | M2: The console showed what was not so |

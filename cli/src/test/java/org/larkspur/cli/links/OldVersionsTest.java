@@ -133,7 +133,9 @@ class OldVersionsTest {
 
     /** Such a release left only the line in the boundary log. */
     @Test
-    @KnownIssue("M8: a job from before sites noted their jobs cannot be repeated after a publication")
+    @KnownIssue(
+            value = "M8: a job from before sites noted their jobs cannot be repeated after a publication",
+            symptom = "no longer has the version")
     void aJobOfAReleaseThatKeptNoNotesCanBeRepeated(@TempDir Path root) throws Exception {
         try (Simulation world = new Simulation(root).started()) {
             Submission repeat = repeatOf("first", world.open("first", LOANS));

@@ -108,7 +108,9 @@ class KeptIterateTest {
     }
 
     @Test
-    @KnownIssue("A2: a loop's result is not given its measured range inside a loop around it")
+    @KnownIssue(
+            value = "A2: a loop's result is not given its measured range inside a loop around it",
+            symptom = "to raise a throwable")
     void soIsSuchACapInAnOuterLoop() {
         Scripts capped = withACapAmongThePossibleShares();
         new Scripts(capped.consortium(), "for (once in 1:1) {\n" + capped.opening())

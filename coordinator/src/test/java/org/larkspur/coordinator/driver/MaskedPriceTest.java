@@ -64,7 +64,9 @@ class MaskedPriceTest {
     }
 
     @Test
-    @KnownIssue("P6: the copies that the check adds after a close call are not in the price")
+    @KnownIssue(
+            value = "P6: the copies that the check adds after a close call are not in the price",
+            symptom = "to be less than or equal to")
     void aCloseCallStaysUnderThePrice() throws InterruptedException {
         String script = "B = t(log(Z + 1000)) %*% (y - mean(y))";
         long price = priceOf(script);

@@ -351,7 +351,9 @@ class LoneCoordinatorTest {
     }
 
     @Test
-    @KnownIssue("G4: a lone coordinator whose whole machine is put back denies the later jobs")
+    @KnownIssue(
+            value = "G4: a lone coordinator whose whole machine is put back denies the later jobs",
+            symptom = "to raise a throwable")
     void aMachineThatWasPutBackWholeDeniesNoJob() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();

@@ -199,7 +199,9 @@ class HostileFragmentsTest {
 
     /** The balances are log-logistic, with the largest ten capped. */
     @Test
-    @KnownIssue("S2: an honest sum of heavy-tailed terms is refused at a small site")
+    @KnownIssue(
+            value = "S2: an honest sum of heavy-tailed terms is refused at a small site",
+            symptom = "DOMINATED_CELL")
     void theSquaresOfAHundredHeavyTailedBalancesAreSummed() {
         RowExpr rank = zip(zip(zip(id, MIN, 90), ADD, 0.5), DIVIDE, 100);
         RowExpr odds = rank.zip(DIVIDE, zip(zip(rank, MULTIPLY, -1), ADD, 1));

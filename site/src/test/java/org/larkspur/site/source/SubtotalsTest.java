@@ -179,7 +179,9 @@ class SubtotalsTest {
     }
 
     @Test
-    @KnownIssue("L16: a subtotal of round amounts that is no larger than some loans is imported as a row")
+    @KnownIssue(
+            value = "L16: a subtotal of round amounts that is no larger than some loans is imported as a row",
+            symptom = "to raise a throwable")
     void aSubtotalOfAFewRoundAmountsStopsTheImport() {
         List<Double> cells =
                 new ArrayList<>(random.ints(500, 1, 60).mapToObj(i -> 500.0 * i).toList());
