@@ -43,6 +43,9 @@ final class Comparisons {
     private static final int TURNS_AHEAD = 8;
     private static final int MOST_NOTED = 1 << 15;
 
+    /** A test has so many turns noted, however much room earlier ones have taken. */
+    private static final int TURNS_ALWAYS_NOTED = 1024;
+
     private record Turn(double left, double right) {
         /** It is not finite unless they have the same sign. */
         double ratio() {
@@ -59,15 +62,19 @@ final class Comparisons {
     private int skipped;
 
     void note(Rounding.Test test, double left, double right) {
-        if (noted < MOST_NOTED) {
+        if (noted < MOST_NOTED || isEarlyIn(test)) {
             noted++;
             turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(left, right));
         }
     }
 
+    private boolean isEarlyIn(Rounding.Test test) {
+        return turns.getOrDefault(test, List.of()).size() < TURNS_ALWAYS_NOTED;
+    }
+
     /** Keeps the place of a turn that tells nothing, so that the runs' later turns stay in step. */
     void skip(Rounding.Test test) {
-        if (skipped < MOST_NOTED) {
+        if (skipped < MOST_NOTED || isEarlyIn(test)) {
             skipped++;
             turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(Double.NaN, Double.NaN));
         }

@@ -20,6 +20,9 @@ import org.larkspur.planner.physical.CallSite;
 final class NoisyAggregates {
     private static final long MOST_CELLS = 1 << 20;
 
+    /** A call site's first aggregates of up to this size are noted, however much room earlier ones have taken. */
+    private static final int CELLS_ALWAYS_NOTED = 4096;
+
     /** A cell is noise if a perturbed run moves it by this share. */
     private static final double MOVED = 1.0 / 16;
 
@@ -50,7 +53,9 @@ final class NoisyAggregates {
         }
         Turn turn = new Turn(origin, earlier.indexOf(recipe));
         boolean counts = turn.number >= FIRST_TURNS ? isOneRounding(value.values()) : turn.number >= 0;
-        if (counts && cells < MOST_CELLS && noted.putIfAbsent(turn, value) == null) {
+        boolean hasRoom =
+                cells < MOST_CELLS || (turn.number < FIRST_TURNS && value.values().length <= CELLS_ALWAYS_NOTED);
+        if (counts && hasRoom && noted.putIfAbsent(turn, value) == null) {
             cells += value.values().length;
         }
         BitSet noise = zeros.get(turn);

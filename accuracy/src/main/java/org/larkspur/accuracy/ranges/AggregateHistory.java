@@ -12,12 +12,14 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
 
@@ -45,6 +47,7 @@ public final class AggregateHistory {
     private final Map<Lineage, Entry> entries = new HashMap<>();
     private final Map<Kind, List<Entry>> turns = new HashMap<>();
     private final Map<Kind, List<Perturbed>> early = new HashMap<>();
+    private final Map<Kind, LateBalances> lateBalances = new HashMap<>();
     private final List<LoopResults> loopResults = new ArrayList<>();
     private long cells;
     private long earlyCells;
@@ -85,6 +88,11 @@ public final class AggregateHistory {
         }
     }
 
+    /** For each cell, the largest terms that have cancelled in any of the turns that are not compared. */
+    private static final class LateBalances {
+        private Optional<Matrix> sizes = Optional.empty();
+    }
+
     /** One aggregate. */
     static final class Entry {
         private Matrix answer;
@@ -101,6 +109,9 @@ public final class AggregateHistory {
 
         /** The size of the terms that have cancelled in each cell, if a run was told of any. */
         private Optional<Matrix> balances = Optional.empty();
+
+        /** Null unless it came in a turn that is not compared. */
+        private LateBalances late;
 
         private int runs;
 
@@ -124,10 +135,9 @@ public final class AggregateHistory {
         /** The size of a cell, or that of its terms if they have cancelled to a whole number. */
         double sizeOfTerms(int cell) {
             double size = Math.abs(answer.values()[cell]);
-            return balances.isPresent()
-                            && size == Math.rint(size)
-                            && balances.get().values()[cell] > size
-                    ? balances.get().values()[cell]
+            Optional<Matrix> terms = balances.isEmpty() && late != null ? late.sizes : balances;
+            return terms.isPresent() && size == Math.rint(size) && terms.get().values()[cell] > size
+                    ? terms.get().values()[cell]
                     : size;
         }
 
@@ -169,6 +179,7 @@ public final class AggregateHistory {
         entries.clear();
         turns.clear();
         early.clear();
+        lateBalances.clear();
         loopResults.clear();
         earlyCells = 0;
         balancedCells = 0;
@@ -185,6 +196,8 @@ public final class AggregateHistory {
             boolean compared = earlier.size() < turnsCompared(size);
             if (compared) {
                 earlier.add(entry);
+            } else {
+                entry.late = lateBalances.computeIfAbsent(kind, _ -> new LateBalances());
             }
             return new Heard(
                     demand, (answer, _) -> answered(kind, entry, answer, compared), refusal -> entry.refusal = refusal);
@@ -221,6 +234,7 @@ public final class AggregateHistory {
         }
         Entry read = new Entry();
         read.answer = entry.stored.get();
+        read.late = entry.late;
         return read;
     }
 
@@ -237,6 +251,12 @@ public final class AggregateHistory {
         } else if (other.turn < turnsCompared(size)) {
             early.computeIfAbsent(kind, _ -> new ArrayList<>()).add(other);
             earlyCells += size;
+        } else if (other.balances.isPresent()) {
+            LateBalances late = lateBalances.computeIfAbsent(kind, _ -> new LateBalances());
+            balancedCells += late.sizes.isEmpty() ? size : 0;
+            late.sizes = late.sizes
+                    .map(known -> Cellwise.zip(BinaryOp.MAX, known, other.balances.get()))
+                    .or(other::balances);
         }
     }
 

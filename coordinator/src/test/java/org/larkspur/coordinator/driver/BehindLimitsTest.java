@@ -124,6 +124,14 @@ class BehindLimitsTest {
                         ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    @Test
+    void soIsOneAfterManyOfItsKind() {
+        balanced()
+                .assertFails(
+                        "S = matrix(0, 50, 1); for (i in 1:50) S[i, 1] = sum(x + (50 - i) * flag); B = 2 + sign(S)",
+                        ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     /** As the room grows, it ends in the script's own run, in a perturbed run, in the replay with ranges, and at last in none. */
     @Test
     void theJobsMemoryLimitIsNeitherInstabilityNorAPass() {
