@@ -122,11 +122,19 @@ class UpCommandTest {
         upToTheLaunch().failed(Exit.FAILED, name, problem);
     }
 
+    @ParameterizedTest
+    @CsvSource({"east.zip", "loans.csv"})
+    void leavesOutNoExportThatLiesBesideTheSites(String name) throws IOException {
+        write("data/bank/loans.csv", "id\n7\n");
+        write("data/" + name, "id\n8\n");
+        upToTheLaunch().failed(Exit.FAILED, "data/" + name, "in no site's folder");
+    }
+
     @Test
     void letsOtherFilesLieAboveTheSites() throws IOException {
         write("data/bank/loans.csv", "id\n7\n");
-        write("data/loans.csv", "id\n7\n");
-        write("data/download.zip", "");
+        write("data/loans.bak", "id,x\n7,1\n8,1\n");
+        write("data/.download.zip", "");
         write("data/schema.md", "# The columns");
         upToTheLaunch().failed(Exit.USAGE, "nobody");
     }

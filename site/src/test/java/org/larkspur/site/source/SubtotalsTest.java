@@ -170,13 +170,22 @@ class SubtotalsTest {
     }
 
     @Test
-    @KnownIssue("L16: subtotals that chance could explain are imported as rows")
     void twoSubtotalsAmongRoundAmountsStopTheImport() {
         List<Double> cells =
                 new ArrayList<>(random.ints(500, 1, 60).mapToObj(i -> 500.0 * i).toList());
         cells.add(230, sum(cells.subList(200, 230)));
         cells.add(261, sum(cells.subList(231, 261)));
         assertRefusedAt(232, cells);
+    }
+
+    @Test
+    @KnownIssue("L16: a subtotal of round amounts that is no larger than some loans is imported as a row")
+    void aSubtotalOfAFewRoundAmountsStopsTheImport() {
+        List<Double> cells =
+                new ArrayList<>(random.ints(500, 1, 60).mapToObj(i -> 500.0 * i).toList());
+        cells.set(7, 250_000.0);
+        cells.add(204, sum(cells.subList(200, 204)));
+        assertRefusedAt(206, cells);
     }
 
     @Test
