@@ -30,7 +30,10 @@ record WholeSumChecks(SiteChecks sites) {
 
     private RoundedCells unconfirmed(List<WholeSum> sums, int rounds) throws InterruptedException {
         Map<Lineage, BitSet> rounded = new HashMap<>();
-        List<Search> searches = sums.stream().map(Search::new).toList();
+        List<Search> searches = sums.stream()
+                .map(sum -> new Search(sum, inDoubt(sum)))
+                .filter(search -> !search.unconfirmed.isEmpty())
+                .toList();
         searches.forEach(search -> rounded.put(search.sum.aggregate().lineage(), search.unconfirmed));
         for (int round = 0; round < rounds && !searches.isEmpty(); round++) {
             Map<Lineage, Reply> replies = sites.ask(searches.stream()
@@ -44,16 +47,25 @@ record WholeSumChecks(SiteChecks sites) {
         return new RoundedCells.Listed(rounded);
     }
 
+    /** No site can tell a zero across sites from that of an empty group, which scripts test for. It is taken for one. */
+    private BitSet inDoubt(WholeSum sum) {
+        BitSet cells = (BitSet) sum.cells().clone();
+        if (!sites.run().sumsOfParts(sum.aggregate()).isEmpty()) {
+            cells.andNot(sum.zeros());
+        }
+        return cells;
+    }
+
     private static final class Search {
         private final WholeSum sum;
         private final BitSet unconfirmed = new BitSet();
         private final Deque<BitSet> open = new ArrayDeque<>();
         private List<WantedCheck> asked = List.of();
 
-        Search(WholeSum sum) {
+        Search(WholeSum sum, BitSet cells) {
             this.sum = sum;
-            unconfirmed.or(sum.cells());
-            open.add(sum.cells());
+            unconfirmed.or(cells);
+            open.add(cells);
         }
 
         List<WantedCheck> next(PlannedRun run) {

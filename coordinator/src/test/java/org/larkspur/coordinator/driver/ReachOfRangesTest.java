@@ -72,6 +72,13 @@ class ReachOfRangesTest {
         scripts.assertRight(script);
     }
 
+    @Test
+    void anEmptyGroupAcrossSitesHasATotalOfExactlyZero() throws InterruptedException {
+        scripts.assertRight("totals = t(p * (x > 2.2)) %*% cbind(Z[, 1] < 1.5, Z[, 1] > 1.995); B = 1 + (totals > 0)");
+        assertThat(scripts.run("B = t(p * (x > 2.2)) %*% (Z[, 1] > 1.995)").values())
+                .containsExactly(0);
+    }
+
     /** The terms' last bits are lost in each site's sum. */
     @Test
     void aSumThatIsWholeAtEverySiteIsExactOnlyIfItsTermsAre() throws InterruptedException {
