@@ -40,6 +40,8 @@ Five decisions shape it.
 | 6. One fixed tree of edges | not done |
 | 7. Delete `RarePair`, `RareValue` and `$data_guarded` | not done |
 
+Steps 3 to 5 have known holes, which entries 2452 and 2454 to 2457 describe. Mend those first.
+
 **Step 6.** The rule binds answers of the same term. Two bins with different edges are different terms. `sharedBins` nests the bins of all cohorts for one version and one set of sites, but edges move with both,
 and `histogram`, `describe` and `psi` partition each cohort afresh. Let a node of the grid of `roundNumbers` split only if all its children are lawful. The site could then check the edges of a fragment itself.
 

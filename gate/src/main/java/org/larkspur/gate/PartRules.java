@@ -1,5 +1,6 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
@@ -12,11 +13,14 @@ public record PartRules(int threshold) {
     public final class Count {
         private final Variety values;
         private final long[] hiding;
+        private final Variety[] hidingValues;
         private long rows;
 
         private Count(boolean sumsColumn, int rewrites) {
             this.values = sumsColumn ? new Variety(threshold) : null;
             this.hiding = new long[rewrites];
+            this.hidingValues = new Variety[sumsColumn ? rewrites : 0];
+            Arrays.setAll(hidingValues, _ -> new Variety(threshold));
         }
 
         /** @param value that of the summed column, if there is one */
@@ -28,7 +32,10 @@ public record PartRules(int threshold) {
         }
 
         /** Notes that the last row is new since that rewrite. */
-        public void addHiding(int rewrite) {
+        public void addHiding(int rewrite, double value) {
+            if (values != null) {
+                hidingValues[rewrite].add(value, 1);
+            }
             hiding[rewrite]++;
         }
 
@@ -38,7 +45,9 @@ public record PartRules(int threshold) {
 
         /** Whether enough of the rows are new to hide any that each rewrite has dropped or changed. */
         public boolean hidesChanges() {
-            return hiding.length == 0 || LongStream.of(hiding).allMatch(own -> own >= threshold);
+            return hiding.length == 0
+                    || (LongStream.of(hiding).allMatch(own -> own >= threshold)
+                            && Arrays.stream(hidingValues).allMatch(own -> own.varied() || values.constant()));
         }
 
         /** No further row can make it fail. */

@@ -118,7 +118,10 @@ final class PartJudge {
         Division division = divisionOf(fragment, reach == GateProbe.Reach.JOB ? finest.parts() : own, cohort);
         boolean isDivided = !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
-        if (confirmsBound(fragment, released, division.table())) {
+        boolean isElsewhere = fragment.cohort().filters().stream()
+                .anyMatch(filter -> filter.op() instanceof RowOp.HeldBy held
+                        && !held.sites().contains(division.table().holding().site()));
+        if (isElsewhere || confirmsBound(fragment, released, division.table())) {
             return Optional.empty();
         } else if (columns.readsNearCopy(fragment, filters)) {
             return Optional.of(Refusal.NEAR_COPY);

@@ -93,7 +93,7 @@ final class PartTally {
                 count.add(summed == null ? 0 : summed[row]);
                 for (int i = 0; i < rewrites.size(); i++) {
                     if (rewrites.get(i).hidesChanges(firstRow + row)) {
-                        count.addHiding(i);
+                        count.addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
                 fullParts.set(partOf[row], count.isFull());

@@ -66,7 +66,7 @@ final class RowChanges {
         return byHash.values().stream().flatMap(Deque::stream).sorted().toList();
     }
 
-    /** A row that differs in most of its cells is taken for another borrower's. */
+    /** A changed row hides nothing in the columns that stayed, so it is new only if none did. */
     private void compare(Consumer<Row> isNew, Consumer<Row> isGone) throws IOException {
         try (Rows old = new Rows(before);
                 Rows fresh = new Rows(after)) {
@@ -79,7 +79,7 @@ final class RowChanges {
                     old.pass(differing > 0 && (order < 0 || columns.size() > 1 || !after.hasKeys()), isGone);
                 }
                 if (order >= 0) {
-                    fresh.pass(2 * differing > columns.size(), isNew);
+                    fresh.pass(differing == columns.size(), isNew);
                 }
             }
         }

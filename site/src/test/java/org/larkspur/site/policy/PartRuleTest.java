@@ -23,11 +23,13 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
+import org.larkspur.testing.KnownIssue;
 
 /** The gate would clear every sum here. */
 class PartRuleTest {
@@ -247,6 +249,85 @@ class PartRuleTest {
         assertCleared(site.sum(once.zip(BinaryOp.POWER, RowExpr.constant(2))));
         assertRefused(site.sum(twice.zip(BinaryOp.POWER, RowExpr.constant(2))), Refusal.EXTREME_SCALE);
         assertRefused(site.ask(new Fragment.Cross(Cohort.allOf(LOANS), twice, twice)), Refusal.EXTREME_SCALE);
+    }
+
+    @Test
+    void aRefreshOfMostColumnsHidesNoErasedRow() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        book.remove(95L);
+        book.values().forEach(row -> IntStream.of(DEBT, SHORT, OTHER).forEach(column -> row[column]++));
+
+        assertThatThrownBy(() -> site.publish(book)).hasMessageContaining("has only 0 new rows");
+    }
+
+    @Test
+    void newRowsOfOneValueHideNoErasedAmount() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        book.remove(95L);
+        add(3000, 3600);
+        book.tailMap(3000L).values().forEach(row -> row[OTHER] = 5000);
+        site.publish(book);
+
+        assertCleared(site.sum(site.column("income")));
+        assertRefused(site.sum(site.column("other")), Refusal.FEW_NEW_ROWS);
+    }
+
+    @Test
+    void aSumOfAnotherSitesRowsIsNotRefusedForThese() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        append(3000, 3100);
+
+        assertCleared(site.sum(incomeWithDebtUnder(10), site.column("debt").heldBy(List.of(new SiteId("south")))));
+    }
+
+    @Test
+    @KnownIssue(value = "X7: the gaps of two columns may nearly coincide", symptom = "the sum left")
+    void theGapsOfTwoColumnsMayNotNearlyCoincide() throws IOException {
+        add(0, 3000);
+        book.headMap(600L).values().forEach(row -> row[DEBT] = Double.NaN);
+        book.headMap(601L).values().forEach(row -> row[OTHER] = Double.NaN);
+        open(50, "");
+
+        assertStays(site.sum(site.column("other").map(UnaryOp.IS_NAN).zip(BinaryOp.MULTIPLY, site.column("income"))));
+    }
+
+    @Test
+    @KnownIssue(value = "X7: two amounts may be near copies within one segment", symptom = "the sum left")
+    void twoAmountsMayNotBeNearCopiesInASegment() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[SHORT] == 0 && key != 1 ? row[INCOME] : row[OTHER]);
+        open(50, "\"short\": [1]");
+
+        assertStays(site.sum(site.column("other"), isLong()));
+    }
+
+    @Test
+    @KnownIssue(value = "X8: an amount with few values gives its one exception in a bin", symptom = "the sum left")
+    void anAmountWithFewValuesHidesNoExceptionInABin() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = key == 1 ? 7654 : row[DEBT] < 50 ? 5000 : 10_000);
+        open(50, "");
+
+        assertStays(site.sum(site.test("debt", BinaryOp.LESS, 20).zip(BinaryOp.MULTIPLY, site.column("other"))));
+    }
+
+    @Test
+    @KnownIssue(value = "X4: a thin batch refuses a cohort that it does not touch", symptom = "FEW_NEW_ROWS")
+    void aCohortWithoutNewRowsIsAnsweredAsBefore() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        add(3000, 3100);
+        book.tailMap(3000L).values().forEach(row -> row[SHORT] = 1);
+        site.publish(book);
+
+        assertCleared(site.sum(incomeWithDebtUnder(30), isLong()));
+    }
+
+    private static void assertStays(Verdict verdict) {
+        assertThat(verdict).as("the sum left").isInstanceOf(Verdict.Refused.class);
     }
 
     /** Each hundred keys have every debt from 0 to 99, and each thousand have a short loan with every debt. */
