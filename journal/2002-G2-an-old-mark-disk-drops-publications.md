@@ -9,7 +9,7 @@ After a whole machine was restored, the site's older announcement replaced the l
 
 **Fix.** Publications are numbered (`VersionRecord`).
 
-- The record is in three files with checksums, one of them on the state disk, and the sound one with the highest number counts (`VersionFiles`). Schemas are on both disks too. So one old disk loses nothing, and needs no operator.
+- The record is in three files with checksums, one of them on the state disk, and the sound one with the highest number counts (`VersionFiles`). Schemas are on both disks too. So one old disk loses no rows.
 - A file beside each copy of the log, and the announcement in the ledger, have the last number, version and row counts. The leader sends its own with the anchor, ahead of any work.
   It overwrites the ledger's announcement only after the site has echoed that beat.
 - A site that lacks what any of them saw serves nothing and deletes nothing (`MissedPublication`), until it has those very rows again or its operator gives them up.

@@ -61,7 +61,7 @@ record TableAppender(
             boolean repeated = !keyed && (earlier.note(addition.added(), files.get(dataset)) || addition.seen());
             if (repeated && repeats == RepeatedRows.REFUSE) {
                 throw new ImportException(
-                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. If you are repeating that append, it has succeeded, and there is nothing to do. If they are new rows with the same values, append the folder again with %s"
+                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. Nothing of the folder was appended now. If you are repeating that append, it has succeeded for this file: take it out, and append the folder's other files, if any. If they are new rows with the same values, or were taken back since, append the folder again with %s"
                                         .formatted(dataset, RepeatedRows.FLAG))
                         .in(files.get(dataset));
             }

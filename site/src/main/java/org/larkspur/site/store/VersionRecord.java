@@ -67,9 +67,13 @@ record VersionRecord(
     /** The same version under a number that follows that publication, and all before it. */
     VersionRecord superseding(NumberedVersion seen) {
         long number = Math.max(latest.number(), seen.number()) + 1;
+        // The numbers that it used while it was behind may belong to other publications, which it lacks too.
+        List<String> since = Stream.concat(Stream.of(latest.version().name()), earlier.stream())
+                .limit(number - 1 - seen.number())
+                .toList();
         return new VersionRecord(
                 new NumberedVersion(number, latest.version(), latest.rows()),
-                List.of(),
+                since,
                 List.of(),
                 publications,
                 tables,
