@@ -62,6 +62,7 @@ ordinary fits, so measure it first. `RareValue` covers different curves of one c
 ## What it costs
 
 - A part needs 50 rows for each bin, level, class and column with gaps. The library's test book had to grow from 9,000 rows to 27,000 to keep a level of 3% apart in three years, at a lender with 44% of the rows.
+- In `test_library_answers.py`, `assets` was `savings` with ten gaps, and is rightly refused as a near copy. It now has those values in reverse order. The Python client words that refusal as if an expression had picked out a few rows.
 - A table of moments with one thin set is refused whole, and the job takes its sums from the rows instead. Withholding only those columns would keep the plan.
 - A set is read from the last row back until each part has enough, which is mostly one block. An empty or rare set reads its columns once for each version, on one thread of the gateway, even at a site with workers.
 - A test of a value that a loop has carried through over 4,096 steps, or whose recipe has over 32,768 columns in all, is refused as too large if the rows have several parts.

@@ -719,6 +719,7 @@ One entry for each bug, under its id.
 | [2017](2017-G17-a-restored-job-reuses-its-stamps.md) | G17: a restored job used its stamps again |
 | [2018](2018-G18-an-old-log-segment-stayed-in-one-copy.md) | G18: An old segment of the boundary log that was deleted from one copy was not restored |
 | [2060](2060-N9-a-failed-checkpoint-counts-as-durable.md) | N9: a checkpoint that failed was reported as durable |
+| [2061](2061-G2-five-finds-in-the-fix.md) | G2: five finds in the fixes of G2 and I3 |
 | [2071](2071-one-restored-coordinator-keeps-its-mark-of-loss.md) | A coordinator that alone was restored kept its mark of a lost history |
 | [2101](2101-E1-a-moved-pivot-rounds-a-small-group-away.md) | E1: a moved pivot rounded a small group's sum away |
 | [2102](2102-E2-past-its-limits-the-range-check-is-off.md) | E2: past its limits the range check was off, and the job completed |
@@ -776,6 +777,13 @@ One entry for each bug, under its id.
 | [2409](2409-X9-named-sites-steer-an-approved-script.md) | X9: any analyst could steer an approved fit by naming its sites |
 | [2411](2411-X11-repeats-defeat-an-erasure.md) | X11: repeats kept an erased borrower on the disks, and in answers |
 | [2450](2450-every-sum-is-judged-in-each-part.md) | Every sum is judged in each part |
+| [2451](2451-a-refresh-gives-away-the-borrower-who-left.md) | A monthly refresh gave away the one borrower who had left |
+| [2452](2452-gaps-that-nearly-coincide.md) | Two columns whose gaps nearly coincide give a whole row |
+| [2453](2453-new-rows-of-one-value-hide-nothing.md) | New rows with a standard amount did not hide an erased borrower's |
+| [2454](2454-near-copies-within-a-segment.md) | Two amounts that are near copies within one segment give one borrower's |
+| [2455](2455-a-standard-amount-by-two-more-routes.md) | A standard amount still gives its one exception, by two routes |
+| [2456](2456-a-probe-refused-for-another-sites-rows.md) | A probe of one lender was refused for another's rows, and the fixed fill moved |
+| [2457](2457-a-thin-batch-refuses-last-years-cohort.md) | Ten defaults in a new month stop default models, even of last year |
 | [2504](2504-T4-a-revoked-coordinator-stops-python.md) | T4: One revoked or expired coordinator stopped every Python client |
 | [2505](2505-T5-a-bad-sector-stops-a-coordinator.md) | T5: one unreadable sector, or one bit of a header, stopped a coordinator for good |
 | [2506](2506-T6-an-emptied-follower-is-never-refilled.md) | T6: an emptied follower was never refilled by a leader with a damaged database |
@@ -796,3 +804,4 @@ One entry for each bug, under its id.
 | [2604](2604-M4-masked-lines-say-any-script.md) | M4: at a site with approvals, the log said that masked releases were made under "any script" |
 | [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
 | [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
+| [2800](2800-the-record-against-the-promises.md) | The record of 200 analysts against the promises |

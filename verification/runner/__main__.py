@@ -14,7 +14,7 @@ The others:
   privacy    hostile scripts, and a search of all that leaves the sites
   joined     masked products, while nodes are killed and cut off
   workers    a site on a real Spark master and workers, which are killed, paused and overheard
-  known      the bugs in docs/known-issues.md that need a cluster; each test is expected to fail
+  known      the README's known issues that need a cluster; each test is expected to fail
   faults     the promises, while nodes are killed, paused and cut off
   demo       bin/larkspur demo
 

@@ -33,7 +33,7 @@ def _loans():
     loans["limit"], loans["trend"] = random.gamma(9, 500, ROWS), random.normal(size=ROWS)
     # The first borrower alone was late three times, has two cards, no limit and no months, and is in arrears on a boat.
     loans.loc[0, ["late", "cards", "limit", "months", "home", "arrears"]] = [3, 2, 0, np.nan, "boat", 500]
-    loans["assets"] = loans.savings.where(loans.index >= 10)
+    loans["assets"] = np.where(loans.index >= 10, loans.savings[::-1], np.nan)
     return loans
 
 
