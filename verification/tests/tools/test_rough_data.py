@@ -83,8 +83,10 @@ def test_a_filter_takes_the_rows_that_pandas_does(client, where, rows):
     assert client.count("loans", where=where) == rows.sum()
 
 
-def test_a_label_takes_a_missing_flag_for_no_event(client):
-    table = client.woe("loans", "x", "paid or age > 50").table
+def test_a_label_takes_a_missing_flag_for_no_event_only_if_it_says_so(client):
+    with pytest.raises(errors.ScriptError, match="not known in every row, since paid has missing values"):
+        client.woe("loans", "x", "paid or age > 50")
+    table = client.woe("loans", "x", "(notna(paid) and paid) or age > 50").table
     assert table.events.sum() == (LOANS.paid | (LOANS.age > 50)).sum()
 
 

@@ -9,8 +9,10 @@ import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
 import org.larkspur.accuracy.ranges.WantedCheck;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
@@ -19,17 +21,42 @@ import org.larkspur.planner.Reply;
 record SiteChecks(PlannedRun run, ReplySource source) {
     private static final long MOST_CELLS_IN_A_STEP = 1 << 20;
 
-    /** The reply to each check, by its lineage. One that spans groups of sites has none. */
+    /** In doubles, with the recipes' matrices: 28 of the 32 MiB that a site reads in a round trip. */
+    private static final long MOST_WEIGHT_OF_A_STEP = 7 << 19;
+
+    /** The reply to each check, by its lineage. One that spans groups of sites has none, nor has one that no round trip holds. */
     Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
         Map<Lineage, Reply> replies = new HashMap<>();
-        for (int from = 0, to = 0; from < wanted.size(); from = to) {
-            long cells = 0;
-            while (to < wanted.size() && to - from < RangeCheck.MOST_IN_A_STEP && cells < MOST_CELLS_IN_A_STEP) {
-                cells += wanted.get(to++).cells();
+        List<WantedCheck> trip = new ArrayList<>();
+        long cells = 0;
+        long weight = 0;
+        for (WantedCheck one : wanted) {
+            long ownWeight = weightOf(one);
+            if (ownWeight > MOST_WEIGHT_OF_A_STEP) {
+                continue;
             }
-            replies.putAll(askInOneTrip(wanted.subList(from, to)));
+            if (trip.size() == RangeCheck.MOST_IN_A_STEP
+                    || cells >= MOST_CELLS_IN_A_STEP
+                    || weight + ownWeight > MOST_WEIGHT_OF_A_STEP) {
+                replies.putAll(askInOneTrip(trip));
+                trip.clear();
+                cells = 0;
+                weight = 0;
+            }
+            trip.add(one);
+            cells += one.cells();
+            weight += ownWeight;
         }
+        replies.putAll(askInOneTrip(trip));
         return replies;
+    }
+
+    private static long weightOf(WantedCheck one) {
+        return one.cells()
+                + RowExpr.inputsFirst(one.check().fragment().roots()).stream()
+                        .flatMap(node -> CanonicalText.broadcastOf(node.op()).stream())
+                        .mapToLong(matrix -> matrix.values().length)
+                        .sum();
     }
 
     private Map<Lineage, Reply> askInOneTrip(List<WantedCheck> wanted) throws InterruptedException {

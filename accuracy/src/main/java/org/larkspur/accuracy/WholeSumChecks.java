@@ -44,7 +44,7 @@ record WholeSumChecks(SiteChecks sites) {
                     searches.stream().filter(search -> !search.open.isEmpty()).toList();
         }
         rounded.values().removeIf(BitSet::isEmpty);
-        return new RoundedCells.Listed(rounded);
+        return new RoundedCells(false, rounded);
     }
 
     /** No site can tell a zero across sites from that of an empty group, which scripts test for. It is taken for one. */

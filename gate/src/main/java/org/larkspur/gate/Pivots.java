@@ -83,7 +83,7 @@ public final class Pivots {
             for (int j = 0; j < rightSizes.length; j++) {
                 double added = sums.addedByMove(i, left[i], j, right[j]);
                 double kept = Math.abs(sums.about(i, left[i], j, right[j]));
-                boolean cancels = left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j)
+                boolean cancels = (left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j))
                         ? kept < LEAST_KEPT_OF_ONE_SIGN * added
                         : kept < ReleaseGate.CANCELLED * added && added > leftSizes[i] * rightSizes[j];
                 if (cancels) {

@@ -4,29 +4,20 @@ import java.util.BitSet;
 import java.util.Map;
 import org.larkspur.algebra.Lineage;
 
-/** Which of the cells that came out whole a replay takes for rounded. */
-public sealed interface RoundedCells {
-    RoundedCells ALL = new All();
-    RoundedCells NONE = new Listed(Map.of());
+/**
+ * Which of the cells that came out whole a replay takes for rounded.
+ *
+ * @param listed by the lineage of their aggregate
+ */
+public record RoundedCells(boolean all, Map<Lineage, BitSet> listed) {
+    public static final RoundedCells ALL = new RoundedCells(true, Map.of());
+    public static final RoundedCells NONE = new RoundedCells(false, Map.of());
 
-    BitSet of(WholeSum sum);
+    public BitSet of(WholeSum sum) {
+        return all ? sum.cells() : listed.getOrDefault(sum.aggregate().lineage(), new BitSet());
+    }
 
-    default boolean isEmpty() {
+    public boolean isEmpty() {
         return equals(NONE);
-    }
-
-    record All() implements RoundedCells {
-        @Override
-        public BitSet of(WholeSum sum) {
-            return sum.cells();
-        }
-    }
-
-    /** @param cells by the lineage of their aggregate */
-    record Listed(Map<Lineage, BitSet> cells) implements RoundedCells {
-        @Override
-        public BitSet of(WholeSum sum) {
-            return cells.getOrDefault(sum.aggregate().lineage(), new BitSet());
-        }
     }
 }
