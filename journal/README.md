@@ -805,3 +805,5 @@ One entry for each bug, under its id.
 | [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
 | [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
 | [2800](2800-the-record-against-the-promises.md) | The record of 200 analysts against the promises |
+| [2801](2801-seven-finds-against-the-import-and-the-library.md) | Seven finds against the fixes of the import and the library |
+| [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |
