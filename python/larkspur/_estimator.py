@@ -19,6 +19,7 @@ from ._faults import unfilled
 from ._labels import Matrix, labelled
 from ._lenders import Choice
 from ._library import Call
+from ._migration import FORMAT, migrated
 from ._preparation import Preparation
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot
@@ -26,8 +27,6 @@ from ._stored import encoders_in
 from .catalog import Column
 from .client import Client, connect
 from .job import Result
-
-FORMAT = 1
 
 
 class Prepared(NamedTuple):
@@ -183,9 +182,7 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
     Without a `client` it uses the default connection, with the `only` and `without` that its own client had.
     """
     try:
-        saved = json.loads(Path(file).read_text(encoding="utf-8"), object_hook=_from_json)
-        if saved["format"] != FORMAT:
-            raise ValueError(f"its format is {saved['format']}, and this client reads {FORMAT}")
+        saved = migrated(json.loads(Path(file).read_text(encoding="utf-8"), object_hook=_from_json))
         if client is None and saved.get("lenders"):
             client = Client(None, [Choice(**choice) for choice in saved["lenders"]])
         model = Estimator.kinds[saved["model"]](**saved["parameters"] | {"client": client})

@@ -67,10 +67,12 @@ def error(
     if problem == "tests a column with missing values":
         label = variables[subject]
         column = spelled(label.outcomes[round(float(detail)) - 1].name)
+        # Another column may settle the label of such a row.
+        test = label.name if len(set(label.term.columns())) == 1 else "<its test>"
         return ScriptError(
             f"the label '{label.name}' is not known in every row, since {column} has missing values",
             f'Add "notna({column})" to `where`, or leave out the lender that lacks them. '
-            f"To count those rows as non-events, give 'notna({column}) and ({label.name})'.",
+            f"To count a gap as failing the test, write 'notna({column}) and ({test})' in that test's place.",
         )
     of_role = _of_role(ROLES[subject], variables[subject], problem, where) if subject in ROLES else None
     return of_role or _of_column(variables[subject], problem, detail)
@@ -161,7 +163,7 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
     name, expression = variable.name, variable.expression
     match problem:
         case "has missing values":
-            return ScriptError(f"'{name}' {problem}", 'Give impute="mean", or filter them out.')
+            return ScriptError(f"'{name}' {problem}", 'Give impute="auto", or filter them out.')
         case "has missing values, and no fill":
             return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=\"fixed\" or impute=<a number>.")
         case "has infinite values":
@@ -199,6 +201,11 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
                 "the inverse ratio, and many rows lie within rounding of their edges",
                 "Bin the stored column in place of its logarithm, root or square. Turn a ratio upside down. "
                 "Either tells as much of the label.",
+            )
+        case "has no mean that the sites release":
+            return TooFewRows(
+                f"the gaps of '{name}' cannot be filled with its mean, which would tell of a few rows at some lender",
+                'Give impute=<a number>, impute="median" or impute="fixed", or widen `where`.',
             )
         case "has too few rows for a fill":
             return TooFewRows(

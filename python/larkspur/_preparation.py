@@ -25,7 +25,7 @@ class Preparation:
     # 0.1 was enough, and 0.05 was not. Off because pooling levels changes the model. Raise it when `std_error` is
     # NaN. See journal/0256.
     min_frequency: float = 0.0
-    impute: str | float | None = "mean"
+    impute: str | float | None = "auto"
     # Gains a coefficient for being missing. Off because it adds features that the caller did not name. Turn it on
     # where a gap itself says something about the borrower. The gain was not measured. See journal/1232.
     missing_indicator: bool = False
@@ -53,7 +53,7 @@ class Preparation:
         _arguments.true_or_false("missing_indicator", self.missing_indicator)
         _arguments.true_or_false("merge_levels", self.merge_levels)
         if not (_arguments.is_number(self.impute) and math.isfinite(self.impute)):
-            _arguments.one_of("impute, unless it is a number,", self.impute, ("mean", "median", "fixed", None))
+            _arguments.one_of("impute, unless it is a number,", self.impute, ("auto", "mean", "median", "fixed", None))
         self._require_effect(variables)
 
     def _require_effect(self, variables: Sequence[Variable]) -> None:

@@ -64,7 +64,7 @@ class Fit:
         for name in map(str, random.choice([*NUMBERS, "home", "grade"], 2, replace=False)):
             by_evidence = kind in ("logit", "probit") and random.random() < 0.5
             encoding[name] = "woe" if by_evidence else "auto" if name in NUMBERS else "onehot"
-        return Fit(kind, encoding, str(random.choice(["mean", "median"])), random.choice([None, 'term == "long"']))
+        return Fit(kind, encoding, str(random.choice(["auto", "median"])), random.choice([None, 'term == "long"']))
 
     def at_sites(self, client):
         model, label = {
@@ -87,7 +87,7 @@ class Fit:
             bins = np.argmax([part.holds(codes) for part in encoder.bins], axis=0)
             shares = pd.crosstab(bins, rows.bad.to_numpy(), normalize="columns")
             return np.log(shares[0] / shares[1]).to_numpy()[bins]
-        if self.impute == "mean" and not 0 < values.isna().sum() < 50:
+        if self.impute == "auto" and not 0 < values.isna().sum() < 50:
             return values.fillna(values.mean())
         assert values.notna().all() or values.quantile(0.48) <= encoder.fill <= values.quantile(0.52), self
         return values.fillna(encoder.fill)

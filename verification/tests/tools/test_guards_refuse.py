@@ -69,7 +69,7 @@ def logit(client, column, where=None, **options):
     return LogisticRegression(penalty=None, client=client, **options).fit("loans", "bad", [column], where=where)
 
 
-@pytest.mark.parametrize("impute", ["mean", "median"])
+@pytest.mark.parametrize("impute", ["auto", "median"])
 @pytest.mark.parametrize(("column", "asked"), [("arrears", 0), ("insured", 1), ("income", LOANS.income.median() // 1000)])
 def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked, impute):
     with pytest.raises(errors.TooFewRows, match=f"gaps of '{column}' cannot be filled with {asked:.0f}") as refusal:

@@ -174,7 +174,7 @@ def test_no_argument_moves_the_fill_of_a_few_gaps(client):
 
     fills = [fill(client, where) for where in (None, 'term == "long"', 'term == "short"', "fold(5, 7) != 1")]
     fills += [fill(client.without("west"))]
-    for impute in "mean", "median":
+    for impute in "auto", "median":
         with pytest.raises(errors.TooFewRows, match=f"'months' cannot be filled .* no fill but {fills[0]:.9g}"):
             fill(client, impute=impute)
     assert all(one == other for one, other in combinations(fills, 2))

@@ -210,6 +210,7 @@ def test_a_model_that_an_earlier_client_saved_gives_the_scores_that_it_gave(clie
     earlier = [-0.5120916444847643, -0.5053454527025097, 0.8350797941173345]
     assert_allclose([scores[0], scores.mean(), scores.std()], earlier, rtol=1e-12)
     assert model.score("loans", "y") == pytest.approx(0.696, rel=1e-9)
+    assert model.impute == "auto"
     with pytest.raises(ValueError, match="lack the column 'cards.debt'"):
         model.predict(LOANS)
 
@@ -243,7 +244,12 @@ def test_a_model_says_what_to_do_about_infinities(client):
         Ridge(client=client).fit("loans", "log_debt", ["x"])
 
 
-@pytest.mark.parametrize("impute", ["mean", "median"])
+def test_a_mean_that_is_withheld_is_not_replaced_by_the_median(client):
+    with pytest.raises(errors.TooFewRows, match="gaps of 'score' cannot be filled with its mean"):
+        Ridge(impute="mean", client=client).fit("loans", "x", ["score"])
+
+
+@pytest.mark.parametrize("impute", ["auto", "median"])
 def test_a_fill_that_cannot_be_learned_is_asked_for(client, impute):
     with pytest.raises(errors.TooFewRows, match="Give impute=<a number>"):
         Ridge(impute=impute, client=client).fit("loans", "x", ["score"], where=SMALL)
