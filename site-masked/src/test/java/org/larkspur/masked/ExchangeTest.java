@@ -362,9 +362,9 @@ class ExchangeTest {
                 .as("chi-squared of each byte of each column")
                 .allSatisfy(statistic -> assertThat(statistic).isBetween(130.0, 400.0));
         Set<Long> markers = new HashSet<>();
-        for (long form :
-                new long[] {Double.doubleToLongBits(MARKER), FixedPoint.encode(MARKER, Math.scalb(1.0, markersExponent))
-                }) {
+        for (long form : new long[] {
+            Double.doubleToLongBits(MARKER), FixedPoint.encode(MARKER, Math.scalb(1.0, markersExponent), 0)
+        }) {
             Collections.addAll(markers, form, Long.reverseBytes(form));
         }
         assertThat(IntStream.rangeClosed(0, received.length - Long.BYTES)

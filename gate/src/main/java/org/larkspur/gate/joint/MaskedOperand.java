@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
@@ -42,6 +43,7 @@ public record MaskedOperand(Function<List<RowExpr>, RowStream> range, Fragment.M
         private final RowStream cursor;
         private final List<RowExpr> extras;
         private final double[] row = new double[cols()];
+        private final SplittableRandom dithers = new SplittableRandom(0);
         private int count;
         private int at;
 
@@ -83,8 +85,9 @@ public record MaskedOperand(Function<List<RowExpr>, RowStream> range, Fragment.M
         public void encode(double[] scales, RingMatrix block) {
             for (int index = 0; index < block.rows(); index++) {
                 double[] cells = next();
+                double dither = dithers.nextDouble();
                 for (int col = 0; col < cells.length; col++) {
-                    block.set(index, col, FixedPoint.encode(cells[col], scales[col]));
+                    block.set(index, col, FixedPoint.encode(cells[col], scales[col], dither));
                 }
             }
         }

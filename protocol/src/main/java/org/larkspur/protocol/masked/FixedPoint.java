@@ -36,13 +36,19 @@ public final class FixedPoint {
         return Math.scalb(Math.sqrt(share), NORM_BITS - 1 - exponent);
     }
 
-    /** @throws ArithmeticException if the value is not one of the column that the scale was chosen for */
-    public static long encode(double value, double scale) {
+    /**
+     * Rounds up as often as the fraction says. To the nearest, equal cells would all err alike, far beyond {@link #likelySize}.
+     *
+     * @param dither uniform from 0 to 1, and drawn anew for each row
+     * @throws ArithmeticException if the value is not one of the column that the scale was chosen for
+     */
+    public static long encode(double value, double scale, double dither) {
         double scaled = value * scale;
         if (!(Math.abs(scaled) < CELL_LIMIT)) {
             throw new ArithmeticException("a value is out of the fixed-point range");
         }
-        return (long) Math.rint(scaled);
+        double whole = Math.floor(Math.abs(scaled));
+        return (long) Math.copySign(whole + (Math.abs(scaled) - whole > dither ? 1 : 0), scaled);
     }
 
     /** @throws ArithmeticException if no two columns have this product, as when the masks have not cancelled */

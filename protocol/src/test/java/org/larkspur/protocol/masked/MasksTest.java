@@ -53,9 +53,9 @@ class MasksTest {
     @Test
     void theFixedPointRangeIsCheckedBothWays() {
         double scale = Math.scalb(1.0, FixedPoint.exponentFor(3).orElseThrow());
-        assertThat(FixedPoint.encode(-3, scale)).isEqualTo(-3L << 58);
-        assertThatThrownBy(() -> FixedPoint.encode(8, scale)).isInstanceOf(ArithmeticException.class);
-        assertThatThrownBy(() -> FixedPoint.encode(Double.NaN, scale)).isInstanceOf(ArithmeticException.class);
+        assertThat(FixedPoint.encode(-3, scale, 0)).isEqualTo(-3L << 58);
+        assertThatThrownBy(() -> FixedPoint.encode(8, scale, 0)).isInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(() -> FixedPoint.encode(Double.NaN, scale, 0)).isInstanceOf(ArithmeticException.class);
         assertThatThrownBy(() -> FixedPoint.decode(BigInteger.ONE.shiftLeft(122), 0, 0))
                 .isInstanceOf(ArithmeticException.class);
     }
