@@ -13,6 +13,11 @@
 | Keep the loop, and measure each column's residual in its own unit | Built. The accuracy check refused all three test fits |
 | Precondition the loop by the diagonal | Not built. Where large columns depend on each other, it would end at the least solution in scaled units, which is not the ridge's |
 
-**Cost.** Columns of unlike sizes that also depend on each other are refused, unless the penalty settles them.
+| Add the penalty below along any eigenvector of X'X under 1e-12, if the label has no part along it | Built. Rounding decided that test, and a wider margin would take a total that is off by a cent for exact |
 
-**Tests.** The last two of `test_misread_arguments.py`.
+**What the fix broke.** An independent model-run test of it found an amount beside all the levels of two text columns refused: `solve` magnifies rounding along the levels' dependence, which the loop never entered.
+A ridge has no part along an exact dependence, so the script now adds a large penalty along it, which changes nothing but the conditioning. It looks only among flags, whose cells of X'X are counts.
+
+**Cost.** Amounts that depend on each other, beside a much smaller column, are refused unless the penalty settles them. Columns of unlike sizes take an eigendecomposition at the coordinator.
+
+**Tests.** The last three of `test_misread_arguments.py`.

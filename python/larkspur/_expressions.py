@@ -92,8 +92,10 @@ class Term:
 
     @property
     def is_date(self) -> bool:
-        """A stored date, perhaps filled or clipped."""
-        passes = self.operator in ("fillna", "Finite", "min", "max")
+        """A stored date, perhaps filled, clipped or moved by some days. The difference of two is a number."""
+        if self.operator == "Sub":
+            return self.operands[0].is_date and not self.operands[1].is_date
+        passes = self.operator in ("fillna", "Finite", "floor", "min", "max", "Add")
         return any(one.is_date for one in self.operands) if passes else self.kind == "date"
 
     def terms(self) -> list["Term"]:

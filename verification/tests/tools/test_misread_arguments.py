@@ -1,5 +1,7 @@
 """A procedure's arguments mean what they seem to, or are refused, at sites that admit any script too."""
 
+from fractions import Fraction
+
 import larkspur
 import numpy as np
 import pandas as pd
@@ -36,7 +38,11 @@ def call(client, procedure, **args):
 
 
 @pytest.mark.parametrize(
-    "where", ["born < 19750601", "19750601 <= born", "born < 197506", "born < 1975", "born < 1975.0", "fillna(born, 0) < 1975"]
+    "where",
+    [
+        *("born < 19750601", "19750601 <= born", "born < 197506", "born < 1975", "born < 1975.0", "fillna(born, 0) < 1975"),
+        *("born + 365 < 19750601", "born - 30 * secured < 197506", "floor(ltv + born) >= 1975"),
+    ],
 )
 def test_a_date_without_quotes_is_refused(client, where):
     with pytest.raises(ValueError, match="in quotes"):
@@ -48,6 +54,12 @@ def test_a_date_without_quotes_is_refused(client, where):
 @pytest.mark.parametrize("born", ["born", "fillna(born, 0)"])
 def test_a_date_whose_days_look_like_a_year_is_taken(client, born):
     assert client.count("loans", where=f'{born} < "1975-06-01"') == (LOANS.born < "1975-06-01").sum()
+
+
+def test_a_moved_date_is_a_date_and_the_days_between_two_are_a_number(client):
+    due = LOANS.born + pd.to_timedelta(2100 * LOANS.secured, "D")
+    assert client.count("loans", where='born + 2100 * secured < "1975-06-01"') == (due < "1975-06-01").sum()
+    assert client.count("loans", where="born + 2100 * secured - born > 2000") == LOANS.secured.sum()
 
 
 @pytest.mark.parametrize(
@@ -74,6 +86,14 @@ def test_a_procedure_of_ones_own_takes_text_only_as_text(client):
     assert client.run(OWN + 'write(sum($x == "6 months"), "n")', args)["n"] == (LOANS.term == "6 months").sum()
 
 
+@pytest.mark.parametrize(
+    "script", ["# see loan_kinds.md\nm = mean($x)", "x_kinds = 1\nm = mean($x)", "m = mean($x) + $w_kinds", "m = mean($x_bases)"]
+)
+def test_only_an_arguments_own_kinds_give_its_codes(client, script):
+    with pytest.raises(errors.ScriptError, match="column 'term' is text"):
+        client.run(f'{OWN}#@ w: column\n{script}\nwrite(m, "m")', {"data": "loans", "x": "term", "w": "ltv"})
+
+
 def test_a_misspelt_site_is_refused(client):
     assert call(client, "count", where='!site("north")')["rows"] == ROWS // 2
     with pytest.raises(errors.ScriptError, match="a site 'nort'"):
@@ -87,6 +107,22 @@ def test_a_large_column_does_not_end_conjugate_gradient_early(client, power):
     expected = np.linalg.solve((X / norms).T @ (X / norms) + np.diag(norms**-2), (X / norms).T @ LOANS.margin) / norms
     found = call(client, "ridge_cg", columns=f"income ^ {power}, ltv, secured", label="margin", reg=1)
     assert_allclose(found["beta"][:, 0], expected, rtol=1e-9)
+
+
+def exact_ridge(X, y):
+    rows = np.vectorize(Fraction)(np.column_stack([*X, y]).astype(float))
+    system = rows[:, :-1].T @ rows + np.eye(len(X), len(X) + 1, dtype=object)
+    for i in range(len(X)):
+        pivot = system[i] / system[i, i]
+        system -= np.outer(system[:, i], pivot)
+        system[i] = pivot
+    return system[:, -1].astype(float)
+
+
+def test_an_amount_is_fitted_beside_all_the_levels_of_two_columns(client):
+    columns = ["income", "ltv", "secured", "secured == 0", 'term == "6 months"', 'term == "120 months"']
+    found = call(client, "ridge_cg", columns=", ".join(columns), label="margin", reg=1)
+    assert_allclose(found["beta"][:, 0], exact_ridge([LOANS.eval(column) for column in columns], LOANS.margin), rtol=1e-9)
 
 
 def test_large_columns_that_depend_on_each_other_get_no_wrong_shares(client):

@@ -72,6 +72,9 @@ class TextLevelsTest {
             strings = {
                 "X[, 'opened']",
                 "max(X[, 3], X[, 3])",
+                "(X[, 3] + 30 - 30)",
+                "max(X[, 3], 18000)",
+                "ifelse(is.na(X[, 3]), 0, X[, 3])",
                 "ifelse(X[, 2] == 'rent', X[, 3], X[, 3])",
                 "replace(target = X[, 3], pattern = NaN, replacement = 0)"
             })
@@ -80,7 +83,15 @@ class TextLevelsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"X[, 'yyyymmdd']", "X[, 3:4]", "X[, 3] * 86400", "max(X[, 3], X[, 4])"})
+    @ValueSource(
+            strings = {
+                "X[, 'yyyymmdd']",
+                "X[, 3:4]",
+                "X[, 3] * 86400",
+                "(X[, 3] - X[, 3])",
+                "(20000 - X[, 3])",
+                "max(X[, 3], X[, 4])"
+            })
     void otherNumbersAreNotTakenForDays(String numbers) {
         assertThatThrownBy(() -> run("write(sum(%s >= '2020-01-01'), 'n')".formatted(numbers)))
                 .hasMessageContaining("not a date column");
@@ -94,11 +105,21 @@ class TextLevelsTest {
                 "X[, 3] >= matrix('20190101 20200101', 2, 1)[2, 1]",
                 "outer(X[, 3], matrix('20190101 20200101', 1, 2), '>=')",
                 "max(X[, 3], 20200101)",
+                "X[, 3] + 365 < 20200101",
+                "X[, 3] - 30 * (X[, 4] > 0) < 20200101",
+                "ifelse(is.na(X[, 3]), 0, X[, 3]) >= 20200101",
+                "min(X[, 3], 18263) >= 20200101",
+                "cbind(X[, 3], X[, 4]) >= 20200101",
                 "replace(target = X[, 3], pattern = NaN, replacement = 20200101)",
                 "contains(target = X[, 3], pattern = 20200101)"
             })
     void aDateInDigitsIsNotTakenForDays(String test) {
         assertThatThrownBy(() -> run("write(sum(%s), 'n')".formatted(test))).hasMessageContaining("days since 1970");
+    }
+
+    @Test
+    void aTableWithADateIsCappedByANumberThatSpellsNone() {
+        assertThat(run("write(sum(min(X[, 3:4], 2e7) == 2e7), 'n')")).isEqualTo(4);
     }
 
     @Test

@@ -174,11 +174,15 @@ public final class Namespace {
         return number >= 1900 && number < 2100;
     }
 
+    /** A stored date, perhaps filled, clipped or moved by some days. The difference of two is a number. */
     private boolean isDate(Formula formula) {
-        return formula instanceof Formula.Call call
-                ? call.isCallOf("fillna", "finite", "min", "max")
-                        && call.operands().stream().anyMatch(this::isDate)
-                : formula instanceof Formula.Name && one(formula).column().kind() == Column.Kind.DATE;
+        if (!(formula instanceof Formula.Call call)) {
+            return formula instanceof Formula.Name && one(formula).column().kind() == Column.Kind.DATE;
+        }
+        return call.isCallOf("-")
+                ? call.operands().size() == 2 && isDate(call.operand(0)) && !isDate(call.operand(1))
+                : call.isCallOf("fillna", "finite", "floor", "min", "max", "+")
+                        && call.operands().stream().anyMatch(this::isDate);
     }
 
     private RowExpr binary(Formula.Call call) {

@@ -38,27 +38,27 @@ import org.larkspur.language.value.Value;
 /** What each {@code $name} of one run stands for: the argument as it was given, or what its declared type makes of it. */
 public final class Arguments {
     /** Ends the name under which a script gets the kinds of an argument's columns. */
-    public static final String KINDS = "_kinds";
+    private static final String KINDS = "_kinds";
 
     private static final int HEX_DIGITS_OF_A_LEVEL = 10;
 
     private final Optional<Signature> signature;
     private final boolean ofTheLibrary;
-    private final boolean readsKinds;
+    private final Set<String> used;
     private final Map<String, Object> given;
     private final Graph graph;
     private final Map<String, Optional<Schema>> schemas = new HashMap<>();
     private Map<String, Supplier<Value>> typed;
 
-    /** @param readsKinds whether the script asks which columns are text. If not, it may not take them for numbers */
+    /** @param used the names that the script has. It may take an argument's text for numbers only if it asks for its kinds */
     public Arguments(
             Optional<Signature> signature,
             boolean ofTheLibrary,
-            boolean readsKinds,
+            Set<String> used,
             Map<String, Object> given,
             Graph graph) {
         this.ofTheLibrary = ofTheLibrary;
-        this.readsKinds = readsKinds;
+        this.used = used;
         this.signature = signature;
         this.given = Map.copyOf(given);
         this.graph = graph;
@@ -188,9 +188,7 @@ public final class Arguments {
     private void bindRows(
             Map<String, Supplier<Value>> values, String name, List<Variable> variables, ArgumentRows rows) {
         List<RowExpr> recipes = variables.stream().map(Variable::recipe).toList();
-        List<Column> columns = variables.stream().map(Variable::column).toList();
-        boolean marksText = !readsKinds && columns.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT);
-        UnaryOperator<Value> marked = marksText ? new Labels(List.of(), columns)::on : UnaryOperator.identity();
+        UnaryOperator<Value> marked = marking(name, variables);
         values.put(name, () -> marked.apply(rows.of(recipes)));
         values.put(name + "_whole", () -> marked.apply(rows.whole().of(recipes)));
         values.put(
@@ -211,20 +209,30 @@ public final class Arguments {
         }
     }
 
+    private UnaryOperator<Value> marking(String name, List<Variable> variables) {
+        List<Column> columns = variables.stream().map(Variable::column).toList();
+        boolean hasText = columns.stream().anyMatch(column -> column.kind() == Column.Kind.TEXT);
+        return hasText && !used.contains(name + KINDS) ? new Labels(List.of(), columns)::on : UnaryOperator.identity();
+    }
+
     private void bindCurves(
             Map<String, Supplier<Value>> values, Parameter parameter, Namespace names, ArgumentRows rows) {
         List<Curve.Kind> kinds = new ArrayList<>();
-        List<RowExpr> bases = new ArrayList<>();
+        List<Variable> bases = new ArrayList<>();
         for (Formula formula : parameter.formulas(given.get(parameter.name()))) {
             Curve curve = Curve.of(formula);
             for (Variable base : names.all(curve.base())) {
                 kinds.add(curve.kind());
-                bases.add(base.recipe());
+                bases.add(base);
             }
         }
         values.put(parameter.name() + "_curves", () -> row(kinds, List.of(Curve.Kind.values())::indexOf));
-        values.put(parameter.name() + "_bases", () -> rows.of(bases));
-        values.put(parameter.name() + "_whole_bases", () -> rows.whole().of(bases));
+        List<RowExpr> recipes = bases.stream().map(Variable::recipe).toList();
+        UnaryOperator<Value> marked = marking(parameter.name(), bases);
+        values.put(parameter.name() + "_bases", () -> marked.apply(rows.of(recipes)));
+        values.put(
+                parameter.name() + "_whole_bases",
+                () -> marked.apply(rows.whole().of(recipes)));
     }
 
     /** Each site hashes its keys under a secret, and tells the coordinators the sum. No analyst is told it. */

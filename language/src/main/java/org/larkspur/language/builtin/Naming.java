@@ -92,7 +92,7 @@ public final class Naming {
         };
         Value named = call.hasOnlyNumbers()
                 ? labels.on(result)
-                : TextColumns.after(call, operands, result, labels.on(result));
+                : TextColumns.after(call, operands, result, DateColumns.after(call, labels.on(result)));
         chargeFor(call, Labels.of(named).rows(), given);
         chargeFor(call, Labels.of(named).cols(), given);
         return named;

@@ -54,20 +54,23 @@ final class QuotedValues {
 
     /**
      * The result, but it fails if its operands have both dates and a number such as 20200101. That would be taken for days since
-     * 1970, which lie beyond any date that a file can hold.
+     * 1970, which lie beyond any date that a file can hold. Beside other columns, a number that spells no date is meant for those.
      */
     static Value ifInDays(Graph graph, Value result, List<Value> operands) {
-        if (operands.stream().noneMatch(QuotedValues::holdsDates)) {
+        if (operands.stream().flatMap(operand -> columnsOf(operand).stream()).noneMatch(QuotedValues::isDate)) {
             return result;
         }
+        boolean onlyDates = operands.stream().anyMatch(QuotedValues::holdsDates);
         Central[] numbers = operands.stream()
-                .filter(operand ->
-                        operand instanceof Central && PooledRows.of(operand).isEmpty())
+                .filter(operand -> operand instanceof Central central
+                        && (onlyDates || (central.isScalar() && central.isKnown()))
+                        && PooledRows.of(operand).isEmpty())
                 .toArray(Central[]::new);
         Lazy<Boolean> verdict = graph.verdict(
                 () -> Stream.of(numbers)
                         .flatMapToDouble(each -> DoubleStream.of(each.matrix().values()))
-                        .noneMatch(number -> number >= 1000_01_01 && number <= 9999_12_31),
+                        .noneMatch(number ->
+                                onlyDates ? number >= 1000_01_01 && number <= 9999_12_31 : spellsADate(number)),
                 () -> Errors.script(
                         "a date column meets a number such as 20200101, but it holds days since 1970",
                         "In a comparison, write the date in quotes, as in \"2020-01-01\". Elsewhere, give its days."),
@@ -75,9 +78,27 @@ final class QuotedValues {
         return verdict.isKnown() ? result : Shapes.provided(graph, result, verdict);
     }
 
+    private static boolean spellsADate(double number) {
+        double month = Math.floor(number / 100) % 100;
+        return number >= 1900_01_01
+                && number <= 2099_12_31
+                && number == Math.rint(number)
+                && month >= 1
+                && month <= 12
+                && number % 100 <= 31;
+    }
+
     private static boolean holdsDates(Value value) {
+        List<Column> columns = columnsOf(value);
+        return !columns.isEmpty() && columns.stream().allMatch(QuotedValues::isDate);
+    }
+
+    private static List<Column> columnsOf(Value value) {
         Labels labels = Labels.of(value);
-        List<Column> columns = labels.cols().isEmpty() ? labels.rows() : labels.cols();
-        return !columns.isEmpty() && columns.stream().allMatch(column -> column.kind() == Column.Kind.DATE);
+        return labels.cols().isEmpty() ? labels.rows() : labels.cols();
+    }
+
+    private static boolean isDate(Column column) {
+        return column.kind() == Column.Kind.DATE;
     }
 }

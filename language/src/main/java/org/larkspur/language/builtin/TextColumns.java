@@ -181,7 +181,7 @@ final class TextColumns {
     }
 
     /** A single column is repeated across. */
-    private static Column at(List<Column> axis, int position) {
+    static Column at(List<Column> axis, int position) {
         return axis.size() == 1 ? axis.getFirst() : position < axis.size() ? axis.get(position) : UNNAMED;
     }
 
@@ -194,7 +194,7 @@ final class TextColumns {
         };
     }
 
-    private static int width(Value value) {
+    static int width(Value value) {
         return switch (value) {
             case Central central -> central.cols();
             case Rows rows when !rows.transposed() -> rows.width();

@@ -59,7 +59,7 @@ final class Machine {
 
     Machine(Program program, Map<String, Object> args, Graph graph) {
         this.program = program;
-        this.args = new Arguments(program.signature(), program.isOfTheLibrary(), program.readsKinds(), args, graph);
+        this.args = new Arguments(program.signature(), program.isOfTheLibrary(), program.arguments(), args, graph);
         this.graph = graph;
         resume(new Coroutine(List.of(new CallFrame(program.main())), null, 0, CallPlace.ofScript()));
         this.history = new BranchHistory(program.branches());

@@ -3,9 +3,9 @@ package org.larkspur.language.program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.algebra.library.Signature;
-import org.larkspur.language.builtin.Arguments;
 import org.larkspur.language.builtin.Resources;
 import org.larkspur.language.syntax.Definition;
 import org.larkspur.language.syntax.ParsedScript;
@@ -18,7 +18,7 @@ public record Program(
         ReadNames readNames,
         Optional<Signature> signature,
         boolean isOfTheLibrary,
-        boolean readsKinds) {
+        Set<String> arguments) {
     private static final Program PRELUDE = compile(Resources.prelude(), List.of(), 0, false);
 
     public static Program compile(String text) {
@@ -41,6 +41,6 @@ public record Program(
                 scope.readNames(),
                 Signature.of(text),
                 Procedures.TEXTS.containsValue(text),
-                text.contains(Arguments.KINDS));
+                scope.arguments());
     }
 }

@@ -163,7 +163,7 @@ final class RoutineCompiler {
                 builder.emit(new Instruction.Push(constant(value, line)), line);
             case Expr.Variable(String name, int line) ->
                 builder.emit(new Instruction.Load(builder.slot(name, line)), line);
-            case Expr.Argument(String name, int line) -> builder.emit(new Instruction.Argument(name, false), line);
+            case Expr.Argument(String name, int line) -> builder.emit(scope.argument(name, false), line);
             case Expr.Application call when call.function().equals("ifdef") -> ifDefined(call);
             case Expr.Application call -> call(call, 1);
         }
@@ -183,7 +183,7 @@ final class RoutineCompiler {
                     .at(call.line());
         }
         expression(call.operand(1));
-        builder.emit(new Instruction.Argument(argument.name(), true), call.line());
+        builder.emit(scope.argument(argument.name(), true), call.line());
     }
 
     private void call(Expr.Application written, int wanted) {

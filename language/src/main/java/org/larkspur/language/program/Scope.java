@@ -2,6 +2,7 @@ package org.larkspur.language.program;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ final class Scope {
     private final Map<String, Integer> own = new HashMap<>();
     private final Map<String, Integer> inherited = new HashMap<>();
     private final ReadNames readNames = new ReadNames();
+    private final Set<String> arguments = new HashSet<>();
     private int branches;
 
     /** A function, and its form for scalars, by their numbers. */
@@ -83,6 +85,16 @@ final class Scope {
 
     int branches() {
         return branches;
+    }
+
+    Instruction argument(String name, boolean hasFallback) {
+        arguments.add(name);
+        return new Instruction.Argument(name, hasFallback);
+    }
+
+    /** Each {@code $name} that has been compiled. */
+    Set<String> arguments() {
+        return Set.copyOf(arguments);
     }
 
     ReadNames readNames() {
