@@ -43,13 +43,16 @@ class _Search:
         for name in [name for name in vars(self) if name.endswith("_")]:
             delattr(self, name)
         _arguments.true_or_false("refit", self.refit)
-        model = unfitted(self.estimator)
+        model = self._first_model()
         call = model._call(X, where)
         model, columns = self._search(model, model._checked(call, y, columns, sample_weight, offset), columns)
         if self.refit:
             model._fit([model], model._checked(call, y, columns, sample_weight, offset))
             self.best_estimator_ = model
         return self
+
+    def _first_model(self) -> LinearModel:
+        return unfitted(self.estimator)
 
     def _search(self, model: LinearModel, fit: Fit, columns: Columns) -> tuple[LinearModel, Columns]:
         """Gives the best model, not yet fitted, and its columns."""
@@ -68,6 +71,9 @@ class GridSearchCV(_Search):
     """
 
     param_grid: Mapping[str, Iterable[float]]
+
+    def _first_model(self) -> LinearModel:
+        return unfitted(self.estimator).set_params(**self._candidates()[0])
 
     def _search(self, model: LinearModel, fit: Fit, columns: Columns) -> tuple[LinearModel, Columns]:
         _arguments.one_of("scoring", self.scoring, (None, _loss_name(model)))

@@ -11,6 +11,7 @@ from scipy.special import expit, log_ndtr
 from scipy.stats import norm
 
 from ...harness.cluster import running_cluster
+from .ranking import assert_ranks
 
 ROWS = 8000
 FAMILY, LINK = sm.families, sm.families.links
@@ -40,6 +41,11 @@ def _loans() -> pd.DataFrame:
     columns["weight"] = random.exponential(size=ROWS) * (random.random(ROWS) < 0.6)
     columns["wild"] = np.where(columns["weight"] > 0, x, 99999)
     columns["few_zeros"] = np.where(row < 3, 0, 1 + expit(z))
+    columns["tame"] = np.where(columns["weight"] > 0, 0.3, z)
+    columns["narrow"] = (202_000 + x).round(4)
+    columns["assets"], columns["stock"] = (7e7 * np.exp(x / 2)).round(2), (7e7 * np.exp(z / 2)).round(2)
+    columns["total"] = (columns["assets"] + columns["stock"]).round(2)
+    columns["reported"] = (columns["total"] + (row % 3 - 1) / 100).round(2)
     return pd.DataFrame(columns)
 
 
@@ -174,6 +180,29 @@ def test_a_lasso_takes_a_total_beside_its_parts(client, columns):
     wanted[free], _ = _optimum(design[:, free], LOANS.y, True, np.zeros((free.sum(),) * 2), lasso[free])
     assert_is_within_its_claim(model, wanted)
     assert (abs(design.T @ (LOANS.y - expit(design @ wanted)))[~free] < 1).all() and not free[:3].all()
+
+
+@pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
+def test_a_total_of_millions_that_is_off_by_a_cent_is_not_taken_for_exact(client, kind):
+    total, *parts = kind(client=client).fit("loans", "y", ["total", "assets", "stock"]).coef_.ravel()
+    assert total == pytest.approx(sum(parts), rel=1e-6, abs=0)
+    with pytest.raises(errors.NumericallyUnstable):
+        kind(client=client).fit("loans", "y", ["reported", "assets", "stock"])
+
+
+def test_a_column_that_varies_only_in_rows_of_weight_0_is_held_at_0(client):
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["tame", "x"], sample_weight="weight")
+    reference = sm.GLM(LOANS.y, design_of(model)[:, 1:], FAMILY.Binomial(), var_weights=LOANS.weight)
+    assert_allclose(model.summary().coefficient, [0, *reference.fit(tol_criterion="params", tol=1e-14).params], rtol=1e-9)
+
+
+def test_a_stored_score_that_hardly_varies_is_ranked_as_closely_as_any(client):
+    assert_ranks(client.validate("loans", "narrow", "y"), LOANS.y, LOANS.narrow)
+
+
+def test_a_grid_over_l1_ratio_needs_none_on_the_model(client):
+    model = LogisticRegression(penalty="elasticnet", C=0.001, client=client)
+    assert larkspur.GridSearchCV(model, {"l1_ratio": [0.9, 0.1]}, cv=2).fit("loans", "y", ["x"]).best_params_ == {"l1_ratio": 0.1}
 
 
 def test_a_hidden_dependence_is_not_settled_by_where_the_descent_began(client):

@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import statsmodels.api as sm
-from larkspur import GridSearchCV, Ridge, SequentialFeatureSelector
+from larkspur import GridSearchCV, LogisticRegression, Ridge, SequentialFeatureSelector
 from numpy.testing import assert_allclose
 
 from ...harness.cluster import running_cluster
@@ -61,6 +61,15 @@ def test_the_unit_of_the_weights_selects_no_column(client):
     rows = LOANS[LOANS.exposure > 0].assign(one=1)
     fits = [sm.WLS(rows.margin, rows[["one", "risk", "used"][:count]], rows.exposure).fit() for count in (2, 3)]
     assert_allclose(np.diff(search.steps_.bic), np.diff([fit.bic for fit in fits]), rtol=1e-8)
+
+
+def test_nor_does_it_for_two_classes(client):
+    search = SequentialFeatureSelector(LogisticRegression(penalty=None, client=client), scoring="bic", refit=False)
+    search.fit("loans", "bad", ["risk", "used"], sample_weight="exposure")
+    assert list(search.steps_.added) == ["risk"]
+    rows = LOANS[LOANS.exposure > 0].assign(one=1)
+    fit = sm.GLM(rows.bad, rows[["one", "risk"]], sm.families.Binomial(), freq_weights=rows.exposure / rows.exposure.mean())
+    assert_allclose(search.steps_.bic, fit.fit(tol=1e-13).bic_llf, rtol=1e-9)
 
 
 def test_a_grid_whose_fits_end_in_any_order(client):
