@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +33,8 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.scan.WorkerGauges;
@@ -192,6 +195,31 @@ class LostWorkersTest {
         site.store.upkeep(0);
         site.pass(Duration.ZERO);
         assertThat(site.copiesAt(0)).hasSize(1);
+    }
+
+    @Test
+    void aVersionThatIsMerelyKeptLeavesNoCellAtAWorkerAndIsFetchedAgainForARepeat() throws IOException {
+        Answer before = site.agreed(SUMS);
+        var old = site.store.current().version();
+        site.store.keepOldVersions(2);
+        try (FileChannel stillOpen = FileChannel.open(site.copiesAt(0).getFirst())) {
+            site.store.publish(Map.of(Loans.NAME, new Loans(2)));
+            site.store.upkeep(0);
+            site.pass(Duration.ZERO);
+
+            assertThat(site.copiesAt(0)).hasSize(1);
+            assertThat(stillOpen.size()).isZero();
+        }
+        try (Pin repeat = site.store.pin(old).orElseThrow()) {
+            var verdicts = site.sharded.evaluate(
+                    InProcessSite.attempt("repeat"),
+                    new AnalystId("ada"),
+                    repeat.snapshot(),
+                    50,
+                    new Work(List.of(SUMS), Set.of()));
+            InProcessSite.assertSame(verdicts.join().getFirst().answer(), before);
+            assertThat(workerGauges().passesInGateway()).isZero();
+        }
     }
 
     @Test

@@ -56,8 +56,10 @@ final class BlockServer implements GatewayEndpoint {
         Snapshot current = store.current();
         remember(current);
         versions.keySet().removeIf(version -> !isHeld(version));
-        Set<String> digests = versions.values().stream()
-                .flatMap(List::stream)
+        // A repeat on a version that is merely kept fetches its blocks again.
+        Set<String> digests = versions.entrySet().stream()
+                .filter(version -> version.getKey().equals(current.version()) || store.isPinned(version.getKey()))
+                .flatMap(version -> version.getValue().stream())
                 .flatMap(table -> table.segments().stream())
                 .map(StoredTable.Run::digest)
                 .collect(Collectors.toSet());

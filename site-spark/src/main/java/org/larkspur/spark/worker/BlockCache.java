@@ -55,11 +55,10 @@ final class BlockCache implements AutoCloseable {
                         metadata -> metadata.holding().keys(), metadata -> new KeyHashCopy(metadata, this, shard)));
     }
 
-    /** A pass that still reads a deleted table keeps its mapping. */
     synchronized void keepOnly(Set<String> digests) throws IOException {
         for (String digest : List.copyOf(files.keySet())) {
             if (!digests.contains(digest)) {
-                files.remove(digest).close();
+                files.remove(digest).erase();
             }
         }
         versions.values()

@@ -2,6 +2,7 @@ package org.larkspur.spark.worker;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.BitSet;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Checksum;
@@ -56,6 +60,8 @@ final class BlockFile implements AutoCloseable {
     private final Object fileKey;
     private final DirectReader disk;
     private final BitSet prefetched = new BitSet();
+    private final ReadWriteLock erasure = new ReentrantReadWriteLock();
+    private boolean erased;
 
     BlockFile(SegmentMetadata metadata, int cols, Path file, GatewayEndpoint gateway, DiskWatch watch)
             throws IOException {
@@ -79,15 +85,20 @@ final class BlockFile implements AutoCloseable {
 
     /** A checked copy, in that buffer. */
     MemorySegment read(int block, BlockBuffer buffer, boolean direct) {
+        erasure.readLock().lock();
         try {
-            MemorySegment copy = direct ? disk.read(block, buffer) : buffer.copyOf(inPlace(block));
-            if (matches(copy.asByteBuffer(), block)) {
-                return copy;
+            if (!erased) {
+                MemorySegment copy = direct ? disk.read(block, buffer) : buffer.copyOf(inPlace(block));
+                if (matches(copy.asByteBuffer(), block)) {
+                    return copy;
+                }
             }
         } catch (InternalError pageFault) {
             // So the JVM reports a mapped page that the disk could not deliver.
+        } finally {
+            erasure.readLock().unlock();
         }
-        LOG.warn("Block {} of {} is damaged, and is fetched again", block, file);
+        LOG.warn("Block {} of {} is damaged or gone, and is fetched again", block, file);
         return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
     }
 
@@ -151,7 +162,17 @@ final class BlockFile implements AutoCloseable {
     private byte[] fetch(int block) {
         try {
             byte[] bytes = gateway.answer(ObjectCodec.pack(new GatewayCall.Fetch(metadata.digest(), block)));
-            write(block, ByteBuffer.wrap(bytes));
+            if (bytes.length != inPlace(block).byteSize() || !matches(ByteBuffer.wrap(bytes), block)) {
+                throw new IOException("the gateway's block " + block + " of " + file + " is damaged");
+            }
+            erasure.readLock().lock();
+            try {
+                if (!erased) {
+                    write(block, ByteBuffer.wrap(bytes));
+                }
+            } finally {
+                erasure.readLock().unlock();
+            }
             return bytes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -159,9 +180,6 @@ final class BlockFile implements AutoCloseable {
     }
 
     private void write(int block, ByteBuffer bytes) throws IOException {
-        if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes, block)) {
-            throw new IOException("the gateway's block " + block + " of " + file + " is damaged");
-        }
         try (var _ = watch.begin();
                 FileChannel channel = FileChannel.open(file, WRITE)) {
             while (bytes.hasRemaining()) {
@@ -198,6 +216,20 @@ final class BlockFile implements AutoCloseable {
 
     private long rowBytes() {
         return (long) cols * Double.BYTES;
+    }
+
+    /** Empties the file, whose cells would outlast its name for as long as it is mapped. A late reader gets the gateway's. */
+    void erase() throws IOException {
+        erasure.writeLock().lock();
+        try (var _ = watch.begin()) {
+            erased = true;
+            close();
+            FileChannel.open(file, WRITE, TRUNCATE_EXISTING).close();
+        } catch (NoSuchFileException gone) {
+            // No name leads to it.
+        } finally {
+            erasure.writeLock().unlock();
+        }
     }
 
     @Override

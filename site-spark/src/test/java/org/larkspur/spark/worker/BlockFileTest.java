@@ -58,6 +58,15 @@ class BlockFileTest {
         assertThat(Files.readAllBytes(path)).as("the mended file").isEqualTo(cells);
     }
 
+    @Test
+    void aPassThatOutlastsAnErasureGetsItsBlocksButStoresNone() throws IOException {
+        file.erase();
+
+        assertThat(file.read(0, buffer, false).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+        assertThat(file.read(0, buffer, true).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
+        assertThat(path).isEmptyFile();
+    }
+
     private void corruption() throws IOException {
         Files.write(path, new byte[cells.length], StandardOpenOption.WRITE);
     }

@@ -164,6 +164,10 @@ public final class SiteStore implements AutoCloseable {
         return versions.pin(version);
     }
 
+    public boolean isPinned(DataVersion version) {
+        return versions.isPinned(version);
+    }
+
     /** The digest of the keys of a range of a pinned table's rows. It must not leave: the range may be a single row. */
     public KeyDigest keysOf(DataVersion version, DatasetName dataset, long firstRow, long rows) throws IOException {
         Part part = versions.publications().stream()

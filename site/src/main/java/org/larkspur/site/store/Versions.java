@@ -79,6 +79,10 @@ final class Versions {
         return Optional.ofNullable(served.get(version)).map(this::pin);
     }
 
+    synchronized boolean isPinned(DataVersion version) {
+        return served.containsKey(version) && served.get(version).pins > 0;
+    }
+
     synchronized void endGrace() {
         long now = System.nanoTime();
         served.values().forEach(version -> version.keptUntilNanos = now);
