@@ -202,6 +202,18 @@ def test_cancel_ends_the_job_that_was_under_the_pointer(page, named):
         assert other.request("DELETE", f"/v1/jobs/{last}").body["error"]["message"] == "the job was cancelled"
 
 
+def test_a_warning_moves_no_control(page, client):
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    page.visit("#/operator")
+    cancel = page.find(f"button[data-path*='{job.id}']")
+    ActionChains(page.driver).move_to_element(cancel).perform()
+    before = cancel.rect
+    with offline(page):
+        page.find("#trouble", "out of date")
+        assert cancel.rect["y"] == before["y"]
+    job.cancel()
+
+
 def test_a_control_that_fails_says_so_and_shows_what_holds(page, client):
     job = client.submit(DESCENT, {"iterations": 15_000})
     page.visit("#/operator")

@@ -40,6 +40,12 @@ public final class Procedures {
                         "It has " + String.join(", ", TEXTS.keySet()) + "."));
     }
 
+    /** Whether a stored job's script is that procedure, as some release had it. Each keeps its first line for good. */
+    public static boolean isEditionOf(String stored, String procedure) {
+        return TEXTS.containsValue(procedure)
+                && stored.lines().findFirst().equals(procedure.lines().findFirst());
+    }
+
     private static SortedMap<String, String> load() {
         SortedMap<String, String> texts = new TreeMap<>();
         for (String name : Parameter.wordsOf(file("procedures.txt"))) {

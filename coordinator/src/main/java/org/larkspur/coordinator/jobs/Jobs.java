@@ -16,6 +16,7 @@ import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.JobCursor;
@@ -221,6 +222,10 @@ public final class Jobs implements Leadership, AutoCloseable {
 
     private JobId repeated(Job earlier, JobRequest request) throws IOException {
         Submission first = documents.request(earlier.id()).submission();
+        String script = request.submission().script();
+        if (Procedures.isEditionOf(first.script(), script)) {
+            first = new Submission(first.analyst(), script, first.args(), first.sites(), first.repeats());
+        }
         if (!first.equals(request.submission())) {
             throw new RequestIdReused(earlier.id(), difference(first, request.submission()));
         }

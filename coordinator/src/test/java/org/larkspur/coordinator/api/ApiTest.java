@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Analyst.Reply;
 import org.larkspur.coordinator.Coordinators;
@@ -154,6 +155,20 @@ class ApiTest {
         }
         assertThat(ada.submit("{'args': {'y': 1000.0, 'x': 0.5, 'rows': 2}, 'script': 'draw', 'request_id': 'once'}"))
                 .isEqualTo(id);
+    }
+
+    @Test
+    void aCallOfAProcedureGetsItsJobAgainThoughTheTextHasChanged() throws Exception {
+        String earlier = Procedures.TEXTS.get("ridge_cg").lines().findFirst().orElseThrow();
+        String rest = "', 'args': {'data': 'loans'}, 'request_id': 'once'}";
+        String id = ada.submit("{'script': '" + earlier + rest);
+
+        assertThat(ada.submit("{'script': 'library:ridge_cg" + rest)).isEqualTo(id);
+        assertThat(ada.post("/v1/jobs", "{'script': 'library:count" + rest).status())
+                .isEqualTo(409);
+        assertThat(Procedures.TEXTS.values())
+                .extracting(text -> text.lines().findFirst())
+                .doesNotHaveDuplicates();
     }
 
     @Test
