@@ -26,6 +26,17 @@ The two then skip a million Raft terms. Otherwise, after a mistaken consent, the
 
 A follower whose last applied entry cannot lie in one log with an entry of its leader sets its ledger aside, says so, and catches up.
 
+## A lone coordinator, or all three
+
+With no peer left that knows better, the later jobs were still 404. The sites' fences were the obvious witness, but a fence moves only with the leader's term, and a snapshot of a running machine has the last term too.
+An index in Raft's log would not do either: each restart adds an entry, so a refused ledger would grow past its witness. So the database counts the writes of each term, the leader sends that count with each beat and each
+`Open`, and a site repeats the last one to a coordinator that greets it (`LedgerWitness`, `SiteWitnesses`). Any job that reached a site is thus witnessed. Nothing waits for the site's write.
+
+The comparison must come before the first term, and before the receipt is renewed, or one more restart would pass. A ledger that was restored or salvaged with consent is not judged until it has led again.
+
+Cost: after its machine restarts, a lone coordinator accepts no job until a site has connected, and waits 6 s more if another is down. About 12 bytes in each beat and `Open`, and one more field in the database's head.
+It cannot be mended where every site that saw the later ledger is down, short of waiting for all sites at each restart, which would break promise 5. Tests: `OldLedgerTest`, `LedgerWitnessTest`.
+
 ## What it costs
 
 - **After a loss of power in which one machine dies, the other two no longer go on by themselves.** They need the third, an empty replacement of it, or the file. The same holds at the first start of this release, which has no receipt yet.

@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -33,6 +33,7 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.ledger.RetentionAgreement;
+import org.larkspur.coordinator.ledger.SiteReport;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
 import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
@@ -261,8 +262,8 @@ public final class CoordinatorNode implements AutoCloseable {
         }
 
         @Override
-        public Map<SiteId, OptionalLong> fences() {
-            return hub.fences();
+        public Map<SiteId, Optional<SiteReport>> reports() {
+            return hub.reports();
         }
 
         @Override

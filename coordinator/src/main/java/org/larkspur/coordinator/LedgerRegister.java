@@ -9,6 +9,7 @@ import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /** Keeps in the ledger what one leader learns of the sites, for the next. */
 final class LedgerRegister implements SiteRegister, AutoCloseable {
@@ -43,6 +44,12 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
         LeaderTerm current = leaderTerm;
         return CompletableFuture.completedFuture(new Command.Put(key, value))
                 .thenComposeAsync(put -> current.submit(put), writer);
+    }
+
+    @Override
+    public LedgerProgress progress() {
+        LeaderTerm current = leaderTerm;
+        return current == null ? LedgerProgress.NONE : current.progress();
     }
 
     @Override

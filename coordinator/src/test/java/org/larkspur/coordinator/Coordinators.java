@@ -21,7 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -47,6 +46,7 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.ledger.Retention;
+import org.larkspur.coordinator.ledger.SiteReport;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
 import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.protocol.identity.Authority;
@@ -84,7 +84,9 @@ public final class Coordinators implements AutoCloseable {
     public final List<Long> terms = new CopyOnWriteArrayList<>();
 
     /** What the sites say of the leaders that they have followed. */
-    public volatile Map<SiteId, OptionalLong> fences = Map.of();
+    public volatile Map<SiteId, Optional<SiteReport>> reports = Map.of();
+
+    public volatile LeaderTerm lastTerm;
 
     private final Path folder;
     private final JobLimits limits;
@@ -286,12 +288,13 @@ public final class Coordinators implements AutoCloseable {
         public void lead(LeaderTerm leaderTerm) {
             beforeLeading.run();
             terms.add(leaderTerm.term());
+            lastTerm = leaderTerm;
             jobs.lead(leaderTerm);
         }
 
         @Override
-        public Map<SiteId, OptionalLong> fences() {
-            return fences;
+        public Map<SiteId, Optional<SiteReport>> reports() {
+            return reports;
         }
 
         @Override

@@ -7,12 +7,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /** Stands for the ledger that all coordinators share. */
 final class MemoryRegister implements SiteRegister {
     private final Map<String, byte[]> entries = new ConcurrentHashMap<>();
     private final Map<String, Duration> putAt = new ConcurrentHashMap<>();
     private final Supplier<Duration> elapsed;
+
+    volatile LedgerProgress progress = LedgerProgress.NONE;
 
     MemoryRegister() {
         this(() -> Duration.ZERO);
@@ -40,5 +43,10 @@ final class MemoryRegister implements SiteRegister {
         entries.put(key, value);
         putAt.put(key, elapsed.get());
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public LedgerProgress progress() {
+        return progress;
     }
 }

@@ -57,9 +57,10 @@ class SiteFilesTest {
     private static final String KINDS = String.join(
             "|",
             "(log|log-copy)/(\\d{18}\\.jsonl|head\\.seal|last-publication\\.json)",
-            "marks/(fence|log-kept-from\\.json|served-jobs/\\w+/\\w+)",
+            "marks/(fence|ledger-progress|log-kept-from\\.json|served-jobs/\\w+/\\w+)",
             "marks/store/(publications|history)\\.json",
             "marks/store/archive/\\w+\\.(table|rows|segments|schema)",
+            "state/store/remembered/\\w+\\.(rows|segments)",
             "state/store/(tables/\\w+\\.table|lists/\\w+\\.(segments|schema)|lists/versions\\.json)");
 
     private enum Fault {

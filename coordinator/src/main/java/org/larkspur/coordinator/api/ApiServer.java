@@ -152,13 +152,14 @@ public final class ApiServer implements AutoCloseable {
         http.status(rejection.status()).contentType(ApiJson.TYPE).result(rejection.body());
     }
 
-    private static Rejection rejection(Exception failure, Context http) {
+    private Rejection rejection(Exception failure, Context http) {
         return switch (failure) {
             case Rejection rejection -> rejection;
             case LarkspurException refusal -> Rejection.of(refusal);
             case Overloaded overloaded -> Rejection.of(overloaded);
             case RequestIdReused reused -> Rejection.requestIdReused(reused.getMessage());
-            case NotLeading _, InterruptedException _ -> Rejection.unavailable("no leader is known just now");
+            case NotLeading _, InterruptedException _ ->
+                Rejection.unavailable(ledger.whyItAwaitsSites().orElse("no leader is known just now"));
             case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");
             case HttpResponseException unrouted ->
                 Rejection.malformed(unrouted.getStatus(), "that path does not take such a request");

@@ -20,10 +20,12 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.ledger.SiteReport;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.LedgerProgress;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
@@ -52,7 +54,7 @@ final class Member {
     private volatile long termOffset;
     private long lastTermFollowed;
     private long foreignFence;
-    private OptionalLong fence = OptionalLong.empty();
+    private Optional<SiteReport> report = Optional.empty();
     private Optional<Announcement> heard = Optional.empty();
 
     /** The newer of what was heard and what is recorded. */
@@ -227,7 +229,9 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
-        fence = OptionalLong.of(heartbeat.getFence());
+        if (heartbeat.hasLedger()) {
+            report = Optional.of(new SiteReport(heartbeat.getFence(), LedgerProgress.decode(heartbeat.getLedger())));
+        }
         if (heartbeat.getFence() == termHere(term)) {
             lastTermFollowed = term;
         }
@@ -248,9 +252,9 @@ final class Member {
         foreignFence = 0;
     }
 
-    /** Empty until it has been heard. */
-    synchronized OptionalLong fence() {
-        return fence;
+    /** Empty until it has been heard while this coordinator did not lead. */
+    synchronized Optional<SiteReport> report() {
+        return report;
     }
 
     /** Its fence, unless it has followed this leader: one that it raises after that is a successor's. Otherwise 0. */
@@ -277,13 +281,13 @@ final class Member {
         settle(inquiry -> clock.hasPassed(INQUIRY, inquiry.askedAt()));
     }
 
-    synchronized void renew(long term, Map<AttemptId, Optional<DataVersion>> leases) {
+    synchronized void renew(long term, LedgerProgress progress, Map<AttemptId, Optional<DataVersion>> leases) {
         if (session.isPresent()) {
             Wire.Beat.Builder beat =
                     Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(true);
             leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
                     .addVersions(version.map(DataVersion::name).orElse("")));
-            beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat));
+            beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat.setLedger(progress.encode())));
         }
         beat(LinkKind.BULK, Wire.Beat.newBuilder());
     }

@@ -39,7 +39,7 @@ final class Pinning {
         if (submission.repeats() != null) {
             open.setRepeats(submission.repeats().job());
         }
-        this.request = open.build();
+        this.request = open.setLedger(hub.progress().encode()).build();
     }
 
     /**

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.federation;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /** Where a leader leaves what its successor must know of the sites. Only the leader writes. */
 public interface SiteRegister {
@@ -15,4 +16,9 @@ public interface SiteRegister {
 
     /** Does not block. The future completes once the value is durable. */
     CompletableFuture<Void> put(String key, byte[] value);
+
+    /** What the leader has been told is durable, for the sites to remember. Does not block. */
+    default LedgerProgress progress() {
+        return LedgerProgress.NONE;
+    }
 }

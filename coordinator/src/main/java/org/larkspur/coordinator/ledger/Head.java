@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /**
  * The database's one row about itself, which is written with every entry.
@@ -13,11 +14,21 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param hash the sum of the hashes of all jobs and shares, which is the same at all coordinators after the same entry
  * @param unfinished how many jobs have not ended
  * @param values how many keys have been {@linkplain Command.Put put}
+ * @param writes how many entries have taken effect since the leader term began
  */
-record Head(int format, long raftTerm, long index, long term, long clock, long hash, int unfinished, int values) {
+record Head(
+        int format,
+        long raftTerm,
+        long index,
+        long term,
+        long clock,
+        long hash,
+        int unfinished,
+        int values,
+        long writes) {
     static final int FORMAT = 4;
     static final Head EMPTY =
-            new Head(FORMAT, TermIndex.INITIAL_VALUE.getTerm(), TermIndex.INITIAL_VALUE.getIndex(), 0, 0, 0, 0, 0);
+            new Head(FORMAT, TermIndex.INITIAL_VALUE.getTerm(), TermIndex.INITIAL_VALUE.getIndex(), 0, 0, 0, 0, 0, 0);
 
     static Head readFrom(Database database) throws IOException {
         List<Hashed> rows = database.list("SELECT json, hash FROM head", Hashed::read);
@@ -38,5 +49,9 @@ record Head(int format, long raftTerm, long index, long term, long clock, long h
 
     TermIndex lastEntry() {
         return TermIndex.valueOf(raftTerm, index);
+    }
+
+    LedgerProgress progress() {
+        return new LedgerProgress(term, writes);
     }
 }

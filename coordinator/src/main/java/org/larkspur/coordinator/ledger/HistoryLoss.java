@@ -19,15 +19,18 @@ public final class HistoryLoss {
     /** The mark depends only on the database, so it is the same wherever one backup is restored. */
     public static void record(Path database) throws IOException {
         try (JobTable table = new JobTable(database)) {
-            byte[] earlier = asKnownTo(table).value();
-            String loss = "%s %s %s %s".formatted(Sha256.hex(earlier), table.lastEntry(), table.term(), table.hash());
             table.resumeFrom(
-                    table.term(),
-                    table.clock(),
-                    Map.of(KEY, Sha256.begin().digest(loss.getBytes(StandardCharsets.UTF_8))));
+                    table.progress(), table.clock(), Map.of(KEY, next(table).value()));
             table.commit(table.lastEntry());
             table.flush();
         }
+    }
+
+    /** The mark of one more loss. */
+    static Command.Put next(JobTable table) {
+        byte[] earlier = asKnownTo(table).value();
+        String loss = "%s %s %s %s".formatted(Sha256.hex(earlier), table.lastEntry(), table.term(), table.hash());
+        return new Command.Put(KEY, Sha256.begin().digest(loss.getBytes(StandardCharsets.UTF_8)));
     }
 
     /**

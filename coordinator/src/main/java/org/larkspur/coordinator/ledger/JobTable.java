@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.ledger.JobRows.Stored;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /**
  * The replicated state: what the entries of the log add up to, in a database. One thread applies them, and any may read.
@@ -43,6 +44,7 @@ public final class JobTable implements Closeable {
 
     private TermIndex lastEntry;
     private long term;
+    private long writes;
     private long clock;
     private boolean changing;
 
@@ -53,6 +55,7 @@ public final class JobTable implements Closeable {
             database.script("PRAGMA journal_mode = WAL");
             lastEntry = head.lastEntry();
             term = head.term();
+            writes = head.writes();
             clock = head.clock();
             rows = new JobRows(database, head);
             database.list(
@@ -74,6 +77,7 @@ public final class JobTable implements Closeable {
             return false;
         }
         begin();
+        writes = entry.command() instanceof Command.Inaugurate ? 0 : writes + 1;
         switch (entry.command()) {
             case Command.Accept accept -> accept(accept, entry);
             case Command.Start(AttemptId attempt, long time) ->
@@ -117,7 +121,8 @@ public final class JobTable implements Closeable {
                         clock,
                         rows.hash(),
                         rows.unfinished().size(),
-                        values.size())
+                        values.size(),
+                        writes)
                 .writeTo(database);
         database.run("COMMIT");
         changing = false;
@@ -161,10 +166,11 @@ public final class JobTable implements Closeable {
     }
 
     /** As {@link #set}, for all that is not a job. */
-    public synchronized void resumeFrom(long leaderTerm, long ledgerClock, Map<String, byte[]> siteValues)
+    public synchronized void resumeFrom(LedgerProgress progress, long ledgerClock, Map<String, byte[]> siteValues)
             throws IOException {
         begin();
-        term = leaderTerm;
+        term = progress.term();
+        writes = progress.writes();
         clock = ledgerClock;
         for (Map.Entry<String, byte[]> value : siteValues.entrySet()) {
             put(new Command.Put(value.getKey(), value.getValue()));
@@ -173,6 +179,10 @@ public final class JobTable implements Closeable {
 
     public synchronized TermIndex lastEntry() {
         return lastEntry;
+    }
+
+    public synchronized LedgerProgress progress() {
+        return new LedgerProgress(term, writes);
     }
 
     public synchronized long term() {

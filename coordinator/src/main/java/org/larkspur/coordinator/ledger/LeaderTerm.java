@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /**
  * The right to write to the ledger, from one election to the next. It ends at the first write that fails, so writers
@@ -29,6 +31,7 @@ public final class LeaderTerm {
     private final boolean alone;
     private final Semaphore room = new Semaphore(MAX_BYTES_IN_FLIGHT);
     private final Set<CompletableFuture<Void>> inFlight = ConcurrentHashMap.newKeySet();
+    private final AtomicLong acknowledged = new AtomicLong();
     private volatile boolean over;
     private volatile Duration kept;
     private CompletableFuture<Void> confirming = CompletableFuture.completedFuture(null);
@@ -46,6 +49,11 @@ public final class LeaderTerm {
     /** Greater than that of any leader term before it, even one that a lost disk has forgotten. Sites fence by it. */
     public long term() {
         return term;
+    }
+
+    /** It covers every write of which anybody has been told that it is durable. */
+    public LedgerProgress progress() {
+        return new LedgerProgress(term, acknowledged.get());
     }
 
     /**
@@ -182,6 +190,7 @@ public final class LeaderTerm {
         }
         var _ = replica.append(entry).whenComplete((_, failure) -> {
             if (failure == null) {
+                acknowledged.incrementAndGet();
                 write.complete(null);
             } else {
                 end();

@@ -1,7 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.larkspur.algebra.id.SiteId;
 
 /** Is told, on one thread, when this coordinator begins and ceases to lead. */
@@ -11,8 +11,8 @@ public interface Leadership {
 
     void stepDown();
 
-    /** For each site, the latest leader term that it has followed: 0 if none, and empty until it has said. */
-    default Map<SiteId, OptionalLong> fences() {
+    /** What each site remembers of earlier leaders, once it has said. */
+    default Map<SiteId, Optional<SiteReport>> reports() {
         return Map.of();
     }
 }

@@ -33,20 +33,25 @@ public final class Ledger implements Closeable {
 
     private final Replica replica;
     private final LedgerConfig config;
-    private final NewLedgerGuard newLedger;
+    private final SiteWitnesses witnesses;
     private Thread watcher;
+    private long termAwaitedIn;
+    private boolean hasLed;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
 
     public Ledger(LedgerConfig config) throws IOException {
         this.config = config;
-        newLedger = new NewLedgerGuard(config.stateDir());
+        witnesses = new SiteWitnesses(config.stateDir());
         replica = new Replica(config);
     }
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
         replica.expectToServe(() -> leaderTerm != null || awaitsSites());
+        if (!config.isAlone()) {
+            witnesses.waitOnlyBrieflyFrom(System.nanoTime());
+        }
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
@@ -59,7 +64,7 @@ public final class Ledger implements Closeable {
         if (replica.hasStopped()) {
             return new ReplicaStatus(ReplicaStatus.Role.STOPPED, Optional.empty());
         }
-        if (!replica.hasCaughtUp() || newLedger.state() == NewLedgerGuard.State.REFUSED) {
+        if (!replica.hasCaughtUp() || witnesses.state() == SiteWitnesses.State.REFUSED) {
             return new ReplicaStatus(ReplicaStatus.Role.CATCHING_UP, leader);
         }
         return new ReplicaStatus(
@@ -69,9 +74,14 @@ public final class Ledger implements Closeable {
                 leader);
     }
 
-    /** Whether this coordinator was elected on a new ledger, which the sites have yet to let it begin. */
+    /** Whether this coordinator was elected on a ledger that may be empty or old by mistake, for all that the sites have said. */
     public boolean awaitsSites() {
-        return newLedger.state() != NewLedgerGuard.State.OPEN;
+        return witnesses.state() != SiteWitnesses.State.OPEN;
+    }
+
+    /** What is awaited then, in words for an analyst. */
+    public Optional<String> whyItAwaitsSites() {
+        return witnesses.reason();
     }
 
     /** Knows which nodes were turned away for their version. The sites' port shares it. */
@@ -235,8 +245,8 @@ public final class Ledger implements Closeable {
                 replica.checkRecoveryGuard();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
-                } else if (awaitsSites() && !isNew()) {
-                    newLedger.open();
+                } else if (awaitsSites() && table().term() != termAwaitedIn) {
+                    witnesses.open();
                 }
             } catch (InterruptedException _) {
                 return;
@@ -253,10 +263,20 @@ public final class Ledger implements Closeable {
         return table().term() == 0 && valuesWithPrefix(HistoryLoss.KEY).isEmpty();
     }
 
-    private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
+    /** @return false if the ledger may lack jobs, and goes on by the operator's consent */
+    private boolean requireWordOfSites(Leadership leadership) throws IOException {
+        termAwaitedIn = table().term();
         if (isNew()) {
-            newLedger.require(leadership.fences(), System.nanoTime());
+            witnesses.requireNoEarlierLedger(leadership.reports());
         }
+        return hasLed
+                || replica.isKnownCurrent()
+                || !SiteWitnesses.canJudge(table())
+                || witnesses.requireCurrent(table().progress(), leadership.reports(), System.nanoTime());
+    }
+
+    private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
+        boolean isWhole = requireWordOfSites(leadership);
         long raftTerm = replica.info().getCurrentTerm();
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
         // too.
@@ -267,11 +287,18 @@ public final class Ledger implements Closeable {
         LeaderTerm held = new LeaderTerm(replica, term, config.isAlone());
         LOG.info("leading, in term {}", term);
         try {
+            if (!isWhole) {
+                LOG.error("going on without any later jobs, on the operator's word");
+                held.commit(HistoryLoss.next(table()), Map.of());
+            }
+            hasLed = true;
+            replica.takeAsCurrent();
             held.startComparison();
             var _ = held.submit(HistoryLoss.asKnownTo(table()));
+            var _ = held.submit(SiteWitnesses.told(table()));
             leadership.lead(held);
             leaderTerm = held;
-            newLedger.open();
+            witnesses.open();
             // Ending the term stops the writes, and Ratis then steps down if it has no majority.
             while (!held.isOver()
                     && replica.info().isLeader()

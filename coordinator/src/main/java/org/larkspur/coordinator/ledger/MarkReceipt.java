@@ -30,7 +30,7 @@ final class MarkReceipt implements Closeable {
 
     private String boot;
 
-    /** Keeps and confirms nothing, for a coordinator that has no peers to wait for. */
+    /** Keeps and confirms nothing, for a {@link RecoveryGuard} that has no peers to wait for. */
     MarkReceipt() {}
 
     MarkReceipt(Path markDir) {

@@ -57,6 +57,7 @@ final class Replica implements Closeable {
     private final ClientId client = ClientId.randomId();
     private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
+    private final MarkReceipt receipt;
     private final RecoveryGuard recoveryGuard;
     private final PeerCensus census;
     private LedgerMachine machine;
@@ -67,6 +68,7 @@ final class Replica implements Closeable {
 
     private RaftServer server;
     private RaftServer.Division raft;
+    private volatile boolean keepsOwnReceipt;
     private volatile boolean closing;
 
     Replica(LedgerConfig config) throws IOException {
@@ -76,8 +78,8 @@ final class Replica implements Closeable {
         PrivateFolder.forOwner(config.markDir());
         StartupCheck.requireRoom(config.stateDir());
         mark = own(new HighWaterMark(config.markDir()));
-        recoveryGuard =
-                new RecoveryGuard(mark, own(config.isAlone() ? new MarkReceipt() : new MarkReceipt(config.markDir())));
+        receipt = own(new MarkReceipt(config.markDir()));
+        recoveryGuard = new RecoveryGuard(mark, config.isAlone() ? new MarkReceipt() : receipt);
         try {
             census = new PeerCensus(config.stateDir(), mark, recoveryGuard, peerMarks);
             if (config.isAlone()) {
@@ -192,6 +194,19 @@ final class Replica implements Closeable {
         }
     }
 
+    /** Whether this is a lone coordinator that can tell by itself that its disks were not put back. */
+    boolean isKnownCurrent() {
+        return keepsOwnReceipt;
+    }
+
+    /** From now on a lone coordinator can restart without the sites' word, for as long as its machine stays up. */
+    void takeAsCurrent() throws IOException {
+        if (config.isAlone()) {
+            mark.keepCurrent(receipt);
+            keepsOwnReceipt = true;
+        }
+    }
+
     boolean hasCaughtUp() {
         return recoveryGuard.isOver();
     }
@@ -277,6 +292,11 @@ final class Replica implements Closeable {
     }
 
     private void startAlone() throws IOException {
+        if (mark.position().isPresent() && receipt.confirms(mark.revision())) {
+            takeAsCurrent();
+        } else {
+            receipt.withdraw(); // Or an old mark could grow into it.
+        }
         startRatis();
         recoveryGuard.trustPeers(Position.START);
     }

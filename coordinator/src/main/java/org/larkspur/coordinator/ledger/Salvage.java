@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.protocol.codec.LedgerProgress;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,7 +173,10 @@ final class Salvage {
             Command.Put put = hashed.as(Command.Put.class);
             values.put(put.key(), put.value());
         });
-        table.resumeFrom(head.map(Head::term).orElse(0L), head.map(Head::clock).orElse(latestEnd), values);
+        table.resumeFrom(
+                head.map(Head::progress).orElse(LedgerProgress.NONE),
+                head.map(Head::clock).orElse(latestEnd),
+                values);
         table.commit(head.map(Head::lastEntry).orElse(TermIndex.INITIAL_VALUE));
         table.flush();
         if (!incomplete.isEmpty()) {

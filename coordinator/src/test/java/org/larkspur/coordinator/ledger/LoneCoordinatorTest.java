@@ -30,7 +30,6 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
-import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
 class LoneCoordinatorTest {
@@ -348,24 +347,6 @@ class LoneCoordinatorTest {
         return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
                 .anyMatch(other -> other.getLockOwnerId() == thread
                         && other.getStackTrace()[0].getMethodName().equals("apply"));
-    }
-
-    @Test
-    @KnownIssue(
-            value = "G4: a lone coordinator whose whole machine is put back denies the later jobs",
-            symptom = "to raise a throwable")
-    void aMachineThatWasPutBackWholeDeniesNoJob() throws IOException {
-        try (Coordinators cluster = new Coordinators(folder, 1)) {
-            Node node = cluster.leader();
-            node.stop();
-            Folders.copy(node.stateDir.getParent(), folder.resolve("snapshot"));
-            restart(cluster);
-            node.ada().complete(1, 1);
-            node.stop();
-            Folders.copy(folder.resolve("snapshot"), node.stateDir.getParent());
-
-            assertThatThrownBy(node::start).hasMessageContaining("out of date");
-        }
     }
 
     @Test

@@ -7,10 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 @Execution(ExecutionMode.CONCURRENT)
 class NewLedgerTest {
@@ -34,7 +34,7 @@ class NewLedgerTest {
     void coordinatorsWithoutTheirDisksDenyAndAcceptNoJobUntilTheOperatorConsents(int count) throws IOException {
         try (Coordinators cluster = new Coordinators(folder, count)) {
             String job = "/v1/jobs/" + cluster.leader().ada().complete(1, 1);
-            cluster.fences = Map.of(OLD, OptionalLong.empty());
+            cluster.reports = Map.of(OLD, Optional.empty());
             for (Node node : cluster.nodes) {
                 node.stop();
                 Folders.empty(node.stateDir.getParent());
@@ -45,7 +45,7 @@ class NewLedgerTest {
             Node elected = cluster.leader();
             assertServesNothing(elected, job);
 
-            cluster.fences = Map.of(OLD, OptionalLong.of(cluster.terms.getLast()));
+            cluster.reports = Map.of(OLD, Optional.of(new SiteReport(cluster.terms.getLast(), LedgerProgress.NONE)));
             elected.awaitRole(ReplicaStatus.Role.CATCHING_UP);
             assertServesNothing(elected, job);
 
@@ -56,17 +56,17 @@ class NewLedgerTest {
     }
 
     @Test
-    void aNewSiteDoesNotSpeakForOnesThatAreStillConnecting() throws IOException {
-        NewLedgerGuard guard = new NewLedgerGuard(folder);
-        Map<SiteId, OptionalLong> oneOfTwo = Map.of(NEW, OptionalLong.of(0), OLD, OptionalLong.empty());
+    void aNewSiteDoesNotSpeakForOnesThatAreDown() {
+        SiteWitnesses witnesses = new SiteWitnesses(folder);
+        Optional<SiteReport> neverServed = Optional.of(new SiteReport(0, LedgerProgress.NONE));
 
-        assertThatThrownBy(() -> guard.require(oneOfTwo, 0)).hasMessageContaining("waits for the sites");
-        assertThatCode(() -> guard.require(Map.of(NEW, OptionalLong.of(0)), 0)).doesNotThrowAnyException();
-        assertThatCode(() -> guard.require(oneOfTwo, Duration.ofSeconds(6).toNanos()))
+        assertThatThrownBy(() -> witnesses.requireNoEarlierLedger(Map.of(NEW, neverServed, OLD, Optional.empty())))
+                .hasMessageContaining("waits for the sites [old]");
+        assertThatCode(() -> witnesses.requireNoEarlierLedger(Map.of(NEW, neverServed)))
                 .doesNotThrowAnyException();
     }
 
-    private static void assertServesNothing(Node node, String job) {
+    static void assertServesNothing(Node node, String job) {
         for (String path : List.of(job, "/v1/jobs", "/health")) {
             assertThat(node.ada().get(path).status()).as(path).isEqualTo(503);
         }

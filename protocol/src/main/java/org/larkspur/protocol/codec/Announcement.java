@@ -88,6 +88,7 @@ public record Announcement(
                 announcement.getNeedsApprovals(),
                 new PublicationState(
                         announcement.getPublication(),
+                        announcement.getSchemas(),
                         announcement.getProposal(),
                         announcement.getProposedList().stream()
                                 .map(DatasetName::new)
@@ -100,6 +101,7 @@ public record Announcement(
                 .setLogSeq(logSeq)
                 .setNeedsApprovals(needsApprovals)
                 .setPublication(publication.number())
+                .setSchemas(publication.schemas())
                 .setProposal(publication.proposal());
         publication.proposed().forEach(dataset -> announcement.addProposed(dataset.name()));
         holdings.forEach(holding -> announcement.addHoldings(encode(holding)));
@@ -193,7 +195,7 @@ public record Announcement(
     }
 
     public NumberedVersion numbered() {
-        return NumberedVersion.of(publication.number(), version, holdings);
+        return NumberedVersion.of(publication.number(), version, publication.schemas(), holdings);
     }
 
     private static Stream<DatasetName> namesOf(List<Holding> holdings, List<Withheld> withheld) {

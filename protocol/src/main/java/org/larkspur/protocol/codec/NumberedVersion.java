@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Holding;
@@ -15,22 +16,30 @@ import org.larkspur.protocol.Wire;
  * puts publications in order.
  *
  * @param rows by dataset, for the operator of a site that has lost this publication
+ * @param schemas see {@link PublicationState#schemas}
  */
-public record NumberedVersion(long number, DataVersion version, Map<String, Long> rows) {
+public record NumberedVersion(long number, DataVersion version, Map<String, Long> rows, String schemas) {
     public NumberedVersion {
+        schemas = Objects.requireNonNullElse(schemas, "");
         rows = Collections.unmodifiableMap(new TreeMap<>(rows));
     }
 
-    public static NumberedVersion of(long number, DataVersion version, List<Holding> holdings) {
+    public NumberedVersion(long number, DataVersion version, Map<String, Long> rows) {
+        this(number, version, rows, "");
+    }
+
+    public static NumberedVersion of(long number, DataVersion version, String schemas, List<Holding> holdings) {
         return new NumberedVersion(
                 number,
                 version,
                 holdings.stream()
-                        .collect(Collectors.toMap(holding -> holding.dataset().name(), Holding::rows)));
+                        .collect(Collectors.toMap(holding -> holding.dataset().name(), Holding::rows)),
+                schemas);
     }
 
     public static NumberedVersion decode(Wire.NumberedVersion wire) {
-        return new NumberedVersion(wire.getNumber(), new DataVersion(wire.getVersion()), wire.getRowsMap());
+        return new NumberedVersion(
+                wire.getNumber(), new DataVersion(wire.getVersion()), wire.getRowsMap(), wire.getSchemas());
     }
 
     public Wire.NumberedVersion encode() {
@@ -38,7 +47,14 @@ public record NumberedVersion(long number, DataVersion version, Map<String, Long
                 .setNumber(number)
                 .setVersion(version.name())
                 .putAllRows(rows)
+                .setSchemas(schemas)
                 .build();
+    }
+
+    /** Whether both have the same rows and, as far as is known, read the next file alike. */
+    public boolean hasContentOf(NumberedVersion other) {
+        return version.equals(other.version)
+                && (schemas.isEmpty() || other.schemas.isEmpty() || schemas.equals(other.schemas));
     }
 
     /** Such as "version 5875c33d ('loans': 2,000 rows)". */

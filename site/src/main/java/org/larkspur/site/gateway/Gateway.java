@@ -61,8 +61,13 @@ public final class Gateway implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.peers = new UnreachedPeers(clock);
-        this.status =
-                new SiteStatus(store, log, evaluator, new MissingLine(markFolder), new ProvisionalStore(markFolder));
+        this.status = new SiteStatus(
+                store,
+                log,
+                evaluator,
+                new MissingLine(markFolder),
+                new ProvisionalStore(markFolder),
+                new LedgerWitness(markFolder));
         ServedJobs served = new ServedJobs(markFolder);
         this.attempts =
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
@@ -125,6 +130,7 @@ public final class Gateway implements AutoCloseable {
         calls.values().forEach(call -> call.session().close());
         stopDialling.run();
         attempts.closeAll();
+        status.ledger().close();
         joins.ifPresent(MaskedExchange::close);
     }
 

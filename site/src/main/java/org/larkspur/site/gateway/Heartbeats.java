@@ -48,12 +48,14 @@ final class Heartbeats {
         reported = status;
         if (!quiet || !outbox.repeatHeartbeat()) {
             LogHead head = site.logHead();
-            Wire.Heartbeat heartbeat = status.figures().toBuilder()
+            Wire.Heartbeat.Builder heartbeat = status.figures().toBuilder()
                     .setEcho(beat.getSentAt())
-                    .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()))
-                    .build();
+                    .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()));
+            if (beat.getTerm() == 0 && !beat.getNamesAll()) {
+                heartbeat.setLedger(site.ledger().progress().encode());
+            }
             int copies = quiet ? SERIES : 1;
-            outbox.postHeartbeats(OutgoingMessage.heartbeats(coordinator, heartbeat, copies), copies);
+            outbox.postHeartbeats(OutgoingMessage.heartbeats(coordinator, heartbeat.build(), copies), copies);
         }
     }
 

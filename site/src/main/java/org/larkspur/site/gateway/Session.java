@@ -22,6 +22,7 @@ import org.larkspur.algebra.id.Stamp;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.ArgumentCodec;
 import org.larkspur.protocol.codec.Identifiers;
+import org.larkspur.protocol.codec.LedgerProgress;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.codec.OlderAnnouncements;
@@ -145,12 +146,19 @@ final class Session {
             }
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
+        witness(beat.getTerm(), beat.getLedger());
         if (!beat.getRecordedVersion().isEmpty()) {
             site.recordedByALeader(new DataVersion(beat.getRecordedVersion()), beat.getRecordedProposal());
         }
         admitted = true;
         announce();
         heartbeats.answer(beat, attempts.fence());
+    }
+
+    private void witness(long term, Wire.LedgerProgress progress) {
+        if (term >= attempts.fence()) {
+            site.ledger().hear(LedgerProgress.decode(progress));
+        }
     }
 
     private synchronized void announce() {
@@ -171,6 +179,7 @@ final class Session {
     }
 
     private void open(Wire.Open open) {
+        witness(open.getTerm(), open.getLedger());
         Stamp stamp = Identifiers.decode(open.getStamp());
         Purpose purpose;
         Set<DatasetName> datasets;

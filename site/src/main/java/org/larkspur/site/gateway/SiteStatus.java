@@ -32,15 +32,23 @@ final class SiteStatus {
     private final MissingLine missing;
     private final ProvisionalStore provisional;
 
+    private final LedgerWitness ledger;
     private volatile boolean rolledBack;
 
-    SiteStatus(SiteStore store, BoundaryLog log, Evaluator evaluator, MissingLine missing, ProvisionalStore provisional)
+    SiteStatus(
+            SiteStore store,
+            BoundaryLog log,
+            Evaluator evaluator,
+            MissingLine missing,
+            ProvisionalStore provisional,
+            LedgerWitness ledger)
             throws IOException {
         this.store = store;
         this.log = log;
         this.evaluator = evaluator;
         this.missing = missing;
         this.provisional = provisional;
+        this.ledger = ledger;
         log.watchOrigin(provisional);
         missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
     }
@@ -65,6 +73,10 @@ final class SiteStatus {
 
     void checkPublication(NumberedVersion recorded) {
         store.compareWith(recorded);
+    }
+
+    LedgerWitness ledger() {
+        return ledger;
     }
 
     LogHead logHead() {

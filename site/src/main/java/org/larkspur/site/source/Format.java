@@ -121,7 +121,7 @@ public record Format(
     }
 
     /** What holds for another file too. */
-    Format withoutRows() {
+    public Format withoutRows() {
         return new Format(
                 encoding,
                 separator,

@@ -82,7 +82,10 @@ public final class LedgerConfirmations {
     /** A proposal ends after its version is current, so what this gives has a new dataset in one or the other. */
     synchronized SiteStore.Current describe(Versions versions) {
         Versions.Numbered current = versions.numbered();
-        return new SiteStore.Current(current.snapshot(), new PublicationState(current.number(), proposal, proposed));
+        return new SiteStore.Current(
+                current.snapshot(),
+                new PublicationState(
+                        current.publication().number(), current.publication().schemas(), proposal, proposed));
     }
 
     private synchronized boolean awaitUntil(BooleanSupplier condition, Duration time) throws InterruptedIOException {

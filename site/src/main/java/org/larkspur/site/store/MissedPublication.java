@@ -9,7 +9,7 @@ import org.larkspur.protocol.codec.NumberedVersion;
 
 /**
  * The latest publication that one of the site's disks or the ledger has seen, and that the site's own record lacks. Until the site has
- * those very rows again, or its operator has given them up, it serves nothing and deletes nothing.
+ * those very rows and schemas again, or its operator has given them up, it serves nothing and deletes nothing.
  */
 final class MissedPublication {
     private final VersionFiles files;
@@ -35,16 +35,18 @@ final class MissedPublication {
         return missed;
     }
 
-    /** What the site lacks and what its operator can do, unless it lacks no rows. Waits for no disk. */
+    /** What the site lacks and what its operator can do, unless it lacks nothing. Waits for no disk. */
     Optional<String> complaint() {
         NumberedVersion own = files.record().latest();
-        return get().filter(seen -> !seen.version().equals(own.version()))
+        return get().filter(seen -> !seen.hasContentOf(own))
                 .map(seen ->
-                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again. To go on without them, run: touch %s"
+                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again, with their .json files. To go on without them, run: touch %s"
                                 .formatted(
                                         seen.describe(),
                                         folder.resolve(VersionFiles.LIST),
-                                        own.describe(),
+                                        seen.version().equals(own.version())
+                                                ? "those rows under another schema or format"
+                                                : own.describe(),
                                         consentTo(seen)));
     }
 
@@ -55,7 +57,7 @@ final class MissedPublication {
             return;
         }
         VersionRecord record = files.record();
-        if (seen.get().version().equals(record.latest().version()) || Files.exists(consentTo(seen.get()))) {
+        if (seen.get().hasContentOf(record.latest()) || Files.exists(consentTo(seen.get()))) {
             files.update(record.superseding(seen.get()));
             synchronized (this) {
                 missed = missed.filter(Predicate.not(files.record()::follows));

@@ -24,7 +24,7 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
         delivered.forEach(part -> parts.put(part.dataset(), part.namedAsIn(known)));
         Publication next = Publication.of(parts.values(), settings.siteSecret());
         if (last.isPresent()) {
-            new VersionRule(archive, directory, restorer, settings.threshold().getAsInt()).check(last.get(), next);
+            new VersionRule(archive, directory, restorer, settings).check(last.get(), next);
         }
         new CatalogLimit(settings.site(), directory).check(next);
         List<DatasetChange> changes = DatasetChange.between(last, next, directory, restorer);

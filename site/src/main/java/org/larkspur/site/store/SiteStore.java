@@ -99,6 +99,7 @@ public final class SiteStore implements AutoCloseable {
         if (recorded.isEmpty() && !anew) {
             throw archive.noSoundList();
         }
+        files.setRivalsAside();
         files.seen().forEach(missed::compareWith);
         if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
             try {

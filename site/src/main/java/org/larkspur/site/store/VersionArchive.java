@@ -7,10 +7,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
@@ -82,6 +86,27 @@ public final class VersionArchive {
 
     Path schema(String name) {
         return files.resolve(name + ".schema");
+    }
+
+    /** Leaves out what the site works out or forgets by itself, so that one full export gives the hash of many appends. Empty if a schema is lost. */
+    String hashOfSchemas(Publication publication, Secret siteSecret) throws IOException {
+        StringBuilder text = new StringBuilder("schemas");
+        for (Publication.Part part : publication.parts()) {
+            if (part.needsCopy() && !isSchema(schema(part.schema()), part.schema())) {
+                return "";
+            }
+            SchemaFile kept = SchemaFile.read(schema(part.schema()), SchemaFile.NONE);
+            Map<String, Set<String>> rare = new TreeMap<>();
+            kept.rare().forEach((column, values) -> rare.put(column, new TreeSet<>(values)));
+            text.append(Sha256.hex(new SchemaFile(
+                            kept.columns(),
+                            kept.skip(),
+                            rare,
+                            List.of(),
+                            kept.format().withoutRows())
+                    .json()));
+        }
+        return HexFormat.of().formatHex(siteSecret.derive(text.toString()), 0, 8);
     }
 
     /** A schema holds for the dataset's next file too. Without it, the columns that it skips would be served. */
@@ -245,7 +270,7 @@ public final class VersionArchive {
         }
     }
 
-    private static boolean areFingerprintsOf(Segment segment, Path file) {
+    static boolean areFingerprintsOf(Segment segment, Path file) {
         return Fingerprints.checksumOf(file).equals(OptionalInt.of(segment.fingerprintSum()));
     }
 

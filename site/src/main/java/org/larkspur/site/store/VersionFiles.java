@@ -5,10 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.Durable;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link VersionRecord} in three files: the list and the history on the mark disk, and a copy on the state disk. Of those that
- * are sound, the one with the highest number counts. The list leaves out the tables of versions that are gone. Beside each copy of the
+ * are sound, the one that has served the highest number counts. The list leaves out the tables of versions that are gone. Beside each copy of the
  * boundary log, one more file has only the latest publication's number, version and rows. The files are believed only at a start.
  */
 public final class VersionFiles {
@@ -36,6 +38,7 @@ public final class VersionFiles {
     private final List<Path> witnesses;
     private final Set<Path> unwritable = new HashSet<>();
     private final List<NumberedVersion> seen = new ArrayList<>();
+    private final List<VersionRecord> rivals = new ArrayList<>();
     private volatile VersionRecord record;
 
     VersionFiles(StoreSettings settings) throws IOException {
@@ -51,11 +54,14 @@ public final class VersionFiles {
         sound.addAll(read(List.of(stateCopy), VersionRecord.class));
         record = merged(sound);
         for (VersionRecord copy : sound) {
-            seen.add(copy.latest());
+            seen.add(copy.served());
         }
         seen.addAll(read(witnesses, NumberedVersion.class));
         // A start without the mark disk leaves an import of source_dir on the others, which nobody published.
         seen.removeIf(publication -> onMarkDisk && publication.number() == 1);
+        sound.stream()
+                .filter(copy -> seen.contains(copy.served()) && !record.follows(copy.served()))
+                .forEach(rivals::add);
         sound.forEach(copy -> seen.addAll(copy.missed()));
     }
 
@@ -70,8 +76,8 @@ public final class VersionFiles {
         NumberedVersion first = new NumberedVersion(1, publications.getLast().version(), Map.of());
         Durable.write(
                 archiveFolder.resolve(HISTORY),
-                CheckedJson.encode(
-                        new VersionRecord(first, List.of(), List.of(), publications, tables, List.of(), List.of())));
+                CheckedJson.encode(new VersionRecord(
+                        first, List.of(), List.of(), List.of(), publications, tables, List.of(), List.of())));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {
@@ -88,6 +94,19 @@ public final class VersionFiles {
     /** The publications that any of the files showed at the start. */
     List<NumberedVersion> seen() {
         return seen;
+    }
+
+    /** Saves each list that has served a publication which the one that counts lacks, before it is overwritten. */
+    void setRivalsAside() throws IOException {
+        for (VersionRecord rival : rivals) {
+            Path aside = list.resolveSibling(
+                    "set-aside-%s.json".formatted(rival.served().version()));
+            Durable.write(aside, CheckedJson.encode(rival));
+            LOG.error(
+                    "The site's disks have published different rows. The list with {} is kept as {}",
+                    rival.served().describe(),
+                    aside);
+        }
     }
 
     /** For a site that starts anew. The files stay as they are until it has published. */
@@ -186,11 +205,11 @@ public final class VersionFiles {
     }
 
     private static VersionRecord merged(List<VersionRecord> copies) {
-        VersionRecord newest = newest(copies.stream());
+        VersionRecord newest = newest(copies);
         VersionRecord whole =
-                newest(copies.stream().filter(copy -> !copy.tables().isEmpty()));
+                newest(copies.stream().filter(copy -> !copy.tables().isEmpty()).toList());
         VersionRecord merged = newest.withTables(whole.tables());
-        if (whole.latest().number() < newest.latest().number()) {
+        if (!whole.latest().equals(newest.latest())) {
             for (Publication publication : newest.publications()) {
                 merged = merged.remembering(publication);
             }
@@ -198,9 +217,15 @@ public final class VersionFiles {
         return merged;
     }
 
-    private static VersionRecord newest(Stream<VersionRecord> copies) {
-        return copies.reduce(
-                VersionRecord.EMPTY,
-                (best, copy) -> copy.latest().number() > best.latest().number() ? copy : best);
+    /** Folders that were taken in while the site was behind have used up numbers, but count only among copies that are otherwise level. */
+    private static VersionRecord newest(List<VersionRecord> copies) {
+        Predicate<VersionRecord> missesNoOther = copy -> copy.missed().stream()
+                .noneMatch(
+                        lost -> copies.stream().anyMatch(other -> other.missed().isEmpty() && other.follows(lost)));
+        return copies.stream()
+                .max(Comparator.comparing(missesNoOther::test)
+                        .thenComparingLong(copy -> copy.served().number())
+                        .thenComparingLong(copy -> copy.latest().number()))
+                .orElse(VersionRecord.EMPTY);
     }
 }

@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
@@ -11,8 +12,9 @@ import org.larkspur.protocol.codec.NumberedVersion;
 /**
  * All that a site knows of what it has published.
  *
- * @param earlier the versions of the publications before the latest, newest first and without a gap
+ * @param earlier the publications before the latest, each as its version and the hash of its schemas, newest first and without a gap
  * @param missed at most one: a publication that somebody saw and that the site lacks
+ * @param lastServed while one is missed, the latest publication from before the site knew of that. It has served none since
  * @param publications those that jobs may still use, oldest first
  * @param tables those that were published lately, served or not, each dataset's latest first
  * @param appended for {@link AppendedFiles}
@@ -22,12 +24,14 @@ record VersionRecord(
         NumberedVersion latest,
         List<String> earlier,
         List<NumberedVersion> missed,
+        List<NumberedVersion> lastServed,
         List<Publication> publications,
         List<Publication.Part> tables,
         List<String> appended,
         List<DataVersion> retired) {
     static final VersionRecord EMPTY = new VersionRecord(
             new NumberedVersion(0, new DataVersion("none"), Map.of()),
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -40,27 +44,44 @@ record VersionRecord(
 
     private static final int PUBLICATIONS_REMEMBERED = 1000;
 
+    VersionRecord {
+        lastServed = Objects.requireNonNullElse(lastServed, List.of());
+    }
+
     /** Whether the latest publication is that one, or came after it. */
     boolean follows(NumberedVersion seen) {
         long back = latest.number() - seen.number();
         if (back <= 0) {
-            return back == 0 && latest.version().equals(seen.version());
+            return back == 0 && latest.hasContentOf(seen);
+        } else if (back > earlier.size()) {
+            return true;
         }
-        return back > earlier.size()
-                || earlier.get((int) back - 1).equals(seen.version().name());
+        String[] own = (earlier.get((int) back - 1) + " ").split(" ", -1);
+        return seen.hasContentOf(new NumberedVersion(seen.number(), new DataVersion(own[0]), Map.of(), own[1]));
+    }
+
+    /** The latest publication that jobs may have read. */
+    NumberedVersion served() {
+        return lastServed.stream().findAny().orElse(latest);
+    }
+
+    boolean endsWith(Publication publication) {
+        return !publications.isEmpty() && publications.getLast().equals(publication);
+    }
+
+    private List<String> latestAndEarlier(long most) {
+        return Stream.concat(Stream.of(latest.version().name() + " " + latest.schemas()), earlier.stream())
+                .limit(most)
+                .toList();
     }
 
     /** @param served ends with the snapshot's publication, which takes the next number unless it is current already, with the same schemas */
-    VersionRecord serving(List<Publication> served, Snapshot current) {
-        boolean same = !publications.isEmpty() && publications.getLast().equals(served.getLast());
-        List<String> before = same
-                ? earlier
-                : Stream.concat(Stream.of(latest.version().name()), earlier.stream())
-                        .limit(PUBLICATIONS_REMEMBERED)
-                        .toList();
+    VersionRecord serving(List<Publication> served, Snapshot current, String schemas) {
+        boolean same = endsWith(served.getLast());
+        List<String> before = same ? earlier : latestAndEarlier(PUBLICATIONS_REMEMBERED);
         NumberedVersion numbered =
-                NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), current.holdings());
-        return new VersionRecord(numbered, before, missed, served, tables, appended, retired)
+                NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), schemas, current.holdings());
+        return new VersionRecord(numbered, before, missed, lastServed, served, tables, appended, retired)
                 .remembering(served.getLast());
     }
 
@@ -68,12 +89,11 @@ record VersionRecord(
     VersionRecord superseding(NumberedVersion seen) {
         long number = Math.max(latest.number(), seen.number()) + 1;
         // The numbers that it used while it was behind may belong to other publications, which it lacks too.
-        List<String> since = Stream.concat(Stream.of(latest.version().name()), earlier.stream())
-                .limit(number - 1 - seen.number())
-                .toList();
+        List<String> since = latestAndEarlier(number - 1 - seen.number());
         return new VersionRecord(
-                new NumberedVersion(number, latest.version(), latest.rows()),
+                new NumberedVersion(number, latest.version(), latest.rows(), latest.schemas()),
                 since,
+                List.of(),
                 List.of(),
                 publications,
                 tables,
@@ -82,19 +102,27 @@ record VersionRecord(
     }
 
     VersionRecord missing(Optional<NumberedVersion> seen) {
-        return new VersionRecord(latest, earlier, seen.stream().toList(), publications, tables, appended, retired);
+        return new VersionRecord(
+                latest,
+                earlier,
+                seen.stream().toList(),
+                seen.map(_ -> served()).stream().toList(),
+                publications,
+                tables,
+                appended,
+                retired);
     }
 
     VersionRecord withAppended(List<String> hashes) {
-        return new VersionRecord(latest, earlier, missed, publications, tables, hashes, retired);
+        return new VersionRecord(latest, earlier, missed, lastServed, publications, tables, hashes, retired);
     }
 
     VersionRecord listing(List<Publication> served, List<DataVersion> closed) {
-        return new VersionRecord(latest, earlier, missed, served, tables, appended, closed);
+        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, appended, closed);
     }
 
     VersionRecord withTables(List<Publication.Part> history) {
-        return new VersionRecord(latest, earlier, missed, publications, history, appended, retired);
+        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, appended, retired);
     }
 
     VersionRecord remembering(Publication publication) {

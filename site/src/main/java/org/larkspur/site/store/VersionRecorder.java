@@ -95,12 +95,20 @@ final class VersionRecorder {
         List<Publication> all = new ArrayList<>(versions.publications());
         all.removeIf(known -> known.version().equals(next.version()));
         all.add(next);
-        write.of(files.record().missing(missed.get()).serving(all, snapshot));
-        versions.makeCurrent(next, snapshot, grace, files.record().latest().number());
+        write.of(files.record().missing(missed.get()).serving(all, snapshot, schemasOf(next)));
+        versions.makeCurrent(next, snapshot, grace, files.record().latest());
         if (missed.complaint().isEmpty()) {
             LOG.info("Serving version {}", next.version());
             snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
         }
+    }
+
+    /** The hash is made once, since a later release may write the same schema in other words. */
+    private String schemasOf(Publication next) throws IOException {
+        VersionRecord record = files.record();
+        return record.endsWith(next) && !record.latest().schemas().isEmpty()
+                ? record.latest().schemas()
+                : archive.hashOfSchemas(next, settings.siteSecret());
     }
 
     /** @return whether the site has caught up with a publication that it had missed, and so has a new number to announce */
@@ -110,9 +118,9 @@ final class VersionRecorder {
         } catch (IOException e) {
             LOG.warn("Could not yet write down which publication the site lacks: {}", e.toString());
         }
-        long before = versions.numbered().number();
-        versions.renumber(files.record().latest().number());
-        return versions.numbered().number() != before;
+        long before = versions.numbered().publication().number();
+        versions.renumber(files.record().latest());
+        return versions.numbered().publication().number() != before;
     }
 
     /**
@@ -140,6 +148,9 @@ final class VersionRecorder {
             }
             directory.keepOnly(parts, served.isEmpty() ? unlisted : lists);
             archive.keepOnly(parts, lists);
+            if (!served.isEmpty()) {
+                new RememberedTables(settings, archive).keepUpWith(lists);
+            }
             untidy = false;
         } catch (IOException e) {
             LOG.warn("Could not yet delete what no version needs: {}", e.toString());

@@ -3,10 +3,13 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.Rules;
@@ -21,13 +24,18 @@ final class VersionRule {
     private final VersionArchive archive;
     private final TableDirectory directory;
     private final TableRestorer restorer;
+    private final RememberedTables remembered;
     private final int threshold;
 
-    VersionRule(VersionArchive archive, TableDirectory directory, TableRestorer restorer, int threshold) {
+    /** For each earlier table that cannot be compared and has no waiver, a file that is lost. */
+    private final SequencedMap<Publication.Part, Path> unwaived = new LinkedHashMap<>();
+
+    VersionRule(VersionArchive archive, TableDirectory directory, TableRestorer restorer, StoreSettings settings) {
         this.archive = archive;
         this.directory = directory;
         this.restorer = restorer;
-        this.threshold = threshold;
+        this.remembered = new RememberedTables(settings, archive);
+        this.threshold = settings.threshold().getAsInt();
     }
 
     void check(Publication last, Publication next) throws IOException {
@@ -47,15 +55,19 @@ final class VersionRule {
                 }
             }
         }
+        requireWaivers();
     }
 
     /** The segments that both tables have are not read. */
     private void compare(Publication.Part before, SegmentedTable after) throws IOException, FewChanges {
+        remembered.mendList(before.table());
         Optional<SegmentList> old = restorer.listOf(before.table());
         List<Segment> replaced = old.orElse(SegmentList.EMPTY).without(after.list());
         Optional<Path> lost = old.isEmpty() ? Optional.of(archive.list(before.table())) : firstLost(replaced);
         if (lost.isPresent()) {
-            requireWaiver(before, lost.get());
+            if (!Files.exists(archive.waiver(before.table()))) {
+                unwaived.put(before, lost.get());
+            }
             return;
         }
         List<Path> fresh = restorer.fingerprintsOf(after.list().without(old.get()), before.dataset());
@@ -69,7 +81,7 @@ final class VersionRule {
 
     private Optional<Path> firstLost(List<Segment> segments) throws IOException {
         for (Segment segment : segments) {
-            if (!restorer.hasFingerprints(segment)) {
+            if (!restorer.hasFingerprints(segment) && !remembered.mendFingerprints(segment)) {
                 return Optional.of(archive.fingerprints(segment.id()));
             }
         }
@@ -77,12 +89,21 @@ final class VersionRule {
     }
 
     /** Damaged fingerprints would let a small change through. Only the owner can decide to do without them. */
-    private void requireWaiver(Publication.Part earlier, Path lost) throws ImportException {
-        Path waiver = archive.waiver(earlier.table());
-        if (!Files.exists(waiver)) {
+    private void requireWaivers() throws ImportException {
+        if (!unwaived.isEmpty()) {
             throw new ImportException(
-                    "%s is lost or damaged, so dataset '%s' cannot be compared with one of its earlier versions. Restore it from a backup. To publish without that comparison, make an empty file %s"
-                            .formatted(lost, earlier.dataset(), waiver));
+                    "%s is lost or damaged, so dataset '%s' cannot be compared with one of its earlier versions. Restore it from a backup. To publish without %s %s"
+                            .formatted(
+                                    unwaived.firstEntry().getValue(),
+                                    unwaived.firstEntry().getKey().dataset(),
+                                    unwaived.size() == 1
+                                            ? "that comparison, make an empty file"
+                                            : "any of the comparisons that cannot be made, run: touch",
+                                    unwaived.keySet().stream()
+                                            .map(part ->
+                                                    archive.waiver(part.table()).toString())
+                                            .distinct()
+                                            .collect(Collectors.joining(" "))));
         }
     }
 

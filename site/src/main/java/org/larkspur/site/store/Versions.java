@@ -6,15 +6,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.protocol.codec.NumberedVersion;
 
 /** The versions that jobs can pin, oldest first. No call waits for a disk. */
 final class Versions {
     private final SequencedMap<DataVersion, Served> served = new LinkedHashMap<>();
     private int kept;
-    private long number;
+    private NumberedVersion number = VersionRecord.EMPTY.latest();
 
     /** The current version, and the number of its publication. */
-    record Numbered(Snapshot snapshot, long number) {}
+    record Numbered(Snapshot snapshot, NumberedVersion publication) {}
 
     private static final class Served {
         private Publication publication;
@@ -43,12 +44,13 @@ final class Versions {
         served.putLast(publication.version(), next);
     }
 
-    synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace, long asNumber) {
+    synchronized void makeCurrent(
+            Publication publication, Snapshot snapshot, Duration grace, NumberedVersion asNumber) {
         makeCurrent(publication, snapshot, grace);
         number = asNumber;
     }
 
-    synchronized void renumber(long current) {
+    synchronized void renumber(NumberedVersion current) {
         number = current;
     }
 

@@ -66,10 +66,15 @@ class DamagedArchiveTest {
         try (SiteStore store = open()) {
             DataVersion between = store.publish(disks.csv("between", "loans", 2));
             store.upkeep(1);
-            if (lost) {
-                Files.delete(retired);
-            } else {
-                flip(retired, 0);
+            flip(retired, 0);
+            assertThatThrownBy(() -> store.publish(next.getParent())).hasMessageContaining("version in 1 rows");
+            for (Path copy :
+                    List.of(retired, disks.state().resolve("remembered").resolve(retired.getFileName()))) {
+                if (lost) {
+                    Files.delete(copy);
+                } else {
+                    flip(copy, 0);
+                }
             }
             assertThatThrownBy(() -> store.publish(next.getParent()))
                     .hasMessageContaining("make an empty file " + waiver);

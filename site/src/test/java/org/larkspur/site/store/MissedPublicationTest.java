@@ -2,19 +2,23 @@ package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.site.source.RowSource;
-import org.larkspur.testing.KnownIssue;
 
 class MissedPublicationTest {
     @TempDir
@@ -33,9 +37,6 @@ class MissedPublicationTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "G2: what a site took in while it was behind outranks the newer disk that is put back",
-            symptom = "still behind")
     void aNewerMarkDiskCountsWhateverWasTakenInMeanwhile() throws IOException {
         Disks disks = new Disks(root);
         NumberedVersion confirmed;
@@ -57,9 +58,6 @@ class MissedPublicationTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "G2: with both disks old, a format that changed no row is lost in silence",
-            symptom = "format lost")
     void aPublicationOfAFormatAloneIsMissedToo() throws IOException {
         Disks disks = new Disks(root);
         Path first = disks.csv("first", "loans", 1);
@@ -75,13 +73,13 @@ class MissedPublicationTest {
         try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
             store.compareWith(confirmed);
             assertThat(store.behind()).as("format lost").isPresent();
+            assertThat(store.behind().orElseThrow()).contains("another schema or format");
+            store.publish(next);
+            assertThat(store.behind()).isEmpty();
         }
     }
 
     @Test
-    @KnownIssue(
-            value = "G2: after catching up from state_dir, a site asks for a waiver for each remembered table",
-            symptom = "cannot be compared")
     void aSiteThatCaughtUpFromItsStateDiskCanPublish() throws IOException {
         Disks disks = new Disks(root);
         try (SiteStore store = disks.open(all(1))) {
@@ -90,7 +88,70 @@ class MissedPublicationTest {
         }
         Files.move(disks.marks(), root.resolve("lost"));
         try (SiteStore store = disks.open(all(1))) {
+            RowSource nearlyTheFirst = Disks.rows(LongStream.range(0, 200), key -> key == 7 ? 9 : 1);
+            assertThatThrownBy(() -> store.publish(Map.of(Disks.LOANS, nearlyTheFirst)))
+                    .hasMessageContaining("TOO_FEW_ROWS");
             assertThatCode(() -> store.publish(Map.of(Disks.LOANS, all(3)))).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void oneRefusalNamesEveryWaiverThatIsNeeded() throws IOException {
+        Disks disks = new Disks(root);
+        try (SiteStore store = disks.open(all(1))) {
+            store.publish(Map.of(Disks.LOANS, all(2)));
+            store.publish(Map.of(Disks.LOANS, all(3)));
+            store.upkeep(0);
+            for (Path file : disks.files(root)) {
+                if (file.toString().endsWith(".rows")) {
+                    Files.delete(file);
+                }
+            }
+            String refusal = catchThrowable(() -> store.publish(Map.of(Disks.LOANS, all(4))))
+                    .getMessage();
+            assertThat(refusal).contains("touch ");
+            for (String waiver : refusal.split("touch ", 2)[1].split(" ", -1)) {
+                Files.createFile(Path.of(waiver));
+            }
+            assertThatCode(() -> store.publish(Map.of(Disks.LOANS, all(4)))).doesNotThrowAnyException();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noListIsLostWhenANewerDiskComesBack(boolean knewItWasBehind) throws IOException {
+        Disks disks = new Disks(root);
+        StoreSettings settings = disks.settings(Duration.ZERO);
+        Path first = disks.csv("first", "loans", 1);
+        try (SiteStore store = SiteStore.open(settings, first)) {
+            store.publish(disks.csv("second", "loans", 2));
+        }
+        NumberedVersion confirmed = new VersionFiles(settings).record().latest();
+        Files.move(disks.marks(), root.resolve("newer"));
+        Files.move(disks.state(), root.resolve("lost"));
+        try (SiteStore store = SiteStore.open(settings, first)) {
+            if (knewItWasBehind) {
+                store.compareWith(confirmed);
+            }
+            store.publish(Map.of(Disks.LOANS, all(3)));
+            store.publish(Map.of(Disks.LOANS, all(4)));
+        }
+        Files.move(disks.marks(), root.resolve("older"));
+        Files.move(root.resolve("newer"), disks.marks());
+
+        if (!knewItWasBehind) {
+            try (SiteStore store = SiteStore.open(settings, first)) {
+                assertThat(store.behind()).isPresent();
+            }
+            Path aside = disks.marks().resolve("set-aside-" + confirmed.version() + ".json");
+            Files.move(aside, disks.marks().resolve(VersionFiles.HISTORY), StandardCopyOption.REPLACE_EXISTING);
+            Files.delete(disks.marks().resolve(VersionFiles.LIST));
+            Files.delete(TableDirectory.recordIn(disks.state()));
+        }
+        try (SiteStore store = SiteStore.open(settings, first)) {
+            store.compareWith(confirmed);
+            assertThat(store.behind()).isEmpty();
+            assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(2);
         }
     }
 

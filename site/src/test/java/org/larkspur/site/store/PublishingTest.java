@@ -69,7 +69,10 @@ class PublishingTest {
             two.close();
             store.upkeep(0);
             assertThat(store.pin(old)).isEmpty();
-            assertThat(disks.files(disks.state())).hasSize(3);
+            assertThat(disks.files(disks.state().resolve("remembered")))
+                    .hasSize(2)
+                    .allMatch(file -> file.toString().matches(".*\\.(rows|segments)"));
+            assertThat(disks.files(disks.state())).hasSize(3 + 2);
             assertThat(store.intact()).isTrue();
             assertThat(firstCell(store.current(), "loans")).isEqualTo(2);
         }

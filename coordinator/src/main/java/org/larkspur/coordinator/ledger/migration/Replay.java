@@ -23,6 +23,7 @@ import org.larkspur.coordinator.ledger.JobTable;
 import org.larkspur.coordinator.ledger.LedgerEntry;
 import org.larkspur.coordinator.ledger.LogGaps;
 import org.larkspur.coordinator.ledger.ResultFiles;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /** Applies entries of formats 1 to 3 to a table, and gives for each the present entry that has the same effect. */
 final class Replay {
@@ -52,7 +53,7 @@ final class Replay {
         this.table = table;
         this.files = files;
         PackedSnapshot.Image image = snapshot.image();
-        table.resumeFrom(image.term(), image.clock(), image.values());
+        table.resumeFrom(new LedgerProgress(image.term(), 0), image.clock(), image.values());
         for (PackedSnapshot.Row row : image.rows()) {
             LooseJob job = snapshot.read(row, files);
             table.set(job.row(), job::bytesAt);

@@ -1,0 +1,157 @@
+package org.larkspur.coordinator.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.codec.LedgerProgress;
+
+/**
+ * Keeps an empty or old ledger from serving in place of the real one. Disks that are missing, or were all put back, look like new or
+ * current ones, but the sites remember the leaders that they have followed. For one thread, apart from {@link #state} and {@link #reason}.
+ */
+final class SiteWitnesses {
+    /** For the sites that are running to connect. */
+    private static final Duration DIALLING = Duration.ofSeconds(6);
+
+    /** Holds the {@link HistoryLoss} mark under which a leader last told the sites of its progress. */
+    private static final String TOLD = "ledger/told-to-sites";
+
+    enum State {
+        OPEN,
+        AWAITING_SITES,
+        REFUSED
+    }
+
+    private final Path consent;
+    private boolean consentedAtStart;
+    private OptionalLong dialledSince = OptionalLong.empty();
+    private volatile State state = State.OPEN;
+    private volatile String reason = "";
+
+    /** To be made before the {@link Replica}, which uses up the operator's consent. */
+    SiteWitnesses(Path stateDir) {
+        consent = stateDir.resolve(LedgerConfig.ACCEPT_LOSS);
+        consentedAtStart = Files.exists(consent);
+    }
+
+    /** False from an upgrade, a restore or an accepted loss until the next leader term. */
+    static boolean canJudge(JobTable table) {
+        return Arrays.equals(table.valuesWithPrefix(TOLD).get(TOLD), told(table).value());
+    }
+
+    static Command.Put told(JobTable table) {
+        return new Command.Put(TOLD, HistoryLoss.asKnownTo(table).value());
+    }
+
+    State state() {
+        return state;
+    }
+
+    /** Why the ledger does not serve, in words for an analyst. */
+    Optional<String> reason() {
+        return Optional.of(reason).filter(_ -> state != State.OPEN);
+    }
+
+    /** One of several coordinators has its peers for witnesses, so it waits only for the sites that connect soon after this. */
+    void waitOnlyBrieflyFrom(long nanos) {
+        dialledSince = OptionalLong.of(nanos);
+    }
+
+    /** @throws IOException that says what is awaited, unless a ledger that has never had a leader may begin */
+    void requireNoEarlierLedger(Map<SiteId, Optional<SiteReport>> reports) throws IOException {
+        if (hasConsent()) {
+            return;
+        }
+        List<String> served = saying(reports, report -> report.fence() > 0);
+        if (!served.isEmpty()) {
+            throw refusal(
+                    State.REFUSED,
+                    "this ledger is empty, but the sites %s have served another".formatted(served),
+                    "Stop all coordinators, and mount their disks or restore a backup. Or create the file %s to begin anew without the earlier jobs"
+                            .formatted(consent));
+        }
+        if (!silent(reports).isEmpty()) {
+            throw refusal(
+                    State.AWAITING_SITES,
+                    "this ledger is empty, and waits for the sites %s to say whether they have served another"
+                            .formatted(silent(reports)),
+                    "Start them. If the consortium is new, and is to begin without them, create the file " + consent);
+        }
+    }
+
+    /**
+     * @return false if the ledger may lack jobs, and goes on by the operator's consent
+     * @throws IOException that says what is awaited, unless the ledger may go on
+     */
+    boolean requireCurrent(LedgerProgress own, Map<SiteId, Optional<SiteReport>> reports, long nanos)
+            throws IOException {
+        List<String> ahead = saying(reports, report -> report.progress().isAfter(own));
+        if (dialledSince.isEmpty()
+                && !saying(reports, report -> report.progress().isAfter(LedgerProgress.NONE))
+                        .isEmpty()) {
+            dialledSince = OptionalLong.of(nanos);
+        }
+        if (ahead.isEmpty()
+                && (silent(reports).isEmpty() || nanos - dialledSince.orElse(nanos) >= DIALLING.toNanos())) {
+            return true;
+        }
+        if (hasConsent() && (!ahead.isEmpty() || dialledSince.isEmpty())) {
+            return false;
+        }
+        if (!ahead.isEmpty()) {
+            throw refusal(
+                    State.REFUSED,
+                    "this ledger is out of date: the sites %s have seen a later one".formatted(ahead),
+                    "Stop all coordinators, and put back newer disks or restore a newer backup. Or create the file %s to go on without the later jobs"
+                            .formatted(consent));
+        }
+        throw refusal(
+                State.AWAITING_SITES,
+                "this ledger waits for the sites %s to say whether they have seen a later one"
+                        .formatted(silent(reports)),
+                "If no site can be started, create the file " + consent);
+    }
+
+    /** The ledger has a leader term, here or elsewhere. */
+    void open() throws IOException {
+        consentedAtStart = false;
+        if (state != State.OPEN) {
+            Files.deleteIfExists(consent);
+            state = State.OPEN;
+        }
+    }
+
+    private boolean hasConsent() {
+        return consentedAtStart || Files.exists(consent);
+    }
+
+    private IOException refusal(State next, String why, String advice) {
+        reason = why;
+        state = next;
+        return new IOException(why + ". " + advice);
+    }
+
+    private static List<String> saying(Map<SiteId, Optional<SiteReport>> reports, Predicate<SiteReport> what) {
+        return names(reports, report -> report.filter(what).isPresent());
+    }
+
+    private static List<String> silent(Map<SiteId, Optional<SiteReport>> reports) {
+        return names(reports, Optional::isEmpty);
+    }
+
+    private static List<String> names(Map<SiteId, Optional<SiteReport>> reports, Predicate<Optional<SiteReport>> test) {
+        return reports.keySet().stream()
+                .filter(site -> test.test(reports.get(site)))
+                .map(SiteId::name)
+                .sorted()
+                .toList();
+    }
+}

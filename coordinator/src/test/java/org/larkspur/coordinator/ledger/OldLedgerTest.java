@@ -1,0 +1,135 @@
+package org.larkspur.coordinator.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.protocol.codec.LedgerProgress;
+
+/** Every disk of every coordinator is put back, so that only the sites know better. */
+@Execution(ExecutionMode.CONCURRENT)
+class OldLedgerTest {
+    private static final SiteId NORTH = new SiteId("north");
+    private static final SiteId SOUTH = new SiteId("south");
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void machinesThatWerePutBackWholeDenyNoJob(int count) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, count)) {
+            String kept = cluster.leader().ada().complete(1, 1);
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.copy(node.stateDir.getParent(), snapshotOf(node));
+            }
+            startAll(cluster);
+            String later = "/v1/jobs/" + cluster.leader().ada().complete(2, 1);
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.copy(snapshotOf(node), node.stateDir.getParent());
+            }
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+
+            Node elected = startUntilRefused(cluster);
+            NewLedgerTest.assertServesNothing(elected, later);
+            if (count == 1) {
+                elected.stop();
+                NewLedgerTest.assertServesNothing(startUntilRefused(cluster), later);
+            }
+
+            Path consent = Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            await().until(() -> !elected.ledger.awaitsSites());
+            elected.ada().assertDrawn(kept, 1, 1);
+            assertThat(elected.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
+            assertThat(consent).doesNotExist();
+        }
+    }
+
+    @Test
+    void aLoneCoordinatorNeedsASiteOnlyAfterItsMachineHasRestarted() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            node.ada().complete(1, 1);
+            node.stop();
+            cluster.reports = Map.of(NORTH, Optional.empty());
+            node.start();
+            cluster.leader();
+            LedgerProgress before = cluster.lastTerm.progress();
+            node.ada().complete(2, 1);
+            assertThat(cluster.lastTerm.progress().isAfter(before)).isTrue();
+
+            node.stop();
+            Files.delete(MarkReceipt.fileFor(node.markDir));
+            node.start();
+            await().until(node.ledger::awaitsSites);
+            assertThat(node.ada().get("/v1/jobs").status()).isEqualTo(503);
+
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+            await().until(() -> !node.ledger.awaitsSites());
+            node.ada().complete(3, 1);
+            assertThat(node.ledger.valuesWithPrefix(HistoryLoss.KEY)).isEmpty();
+        }
+    }
+
+    @Test
+    void aSnapshotFromWithinTheLastTermIsOldAndASiteThatKnowsNothingIsNoWitness() throws IOException {
+        SiteWitnesses witnesses = new SiteWitnesses(folder);
+        LedgerProgress own = new LedgerProgress(7, 20);
+        long hour = Duration.ofHours(1).toNanos();
+
+        for (long now : List.of(0L, hour)) {
+            assertThatThrownBy(() -> witnesses.requireCurrent(
+                            own, Map.of(NORTH, saw(LedgerProgress.NONE), SOUTH, Optional.empty()), now))
+                    .hasMessageContaining("waits for the sites [south]");
+        }
+        assertThatThrownBy(() -> witnesses.requireCurrent(own, Map.of(NORTH, saw(new LedgerProgress(7, 21))), hour))
+                .hasMessageContaining("out of date");
+        assertThat(witnesses.requireCurrent(own, Map.of(NORTH, saw(own), SOUTH, Optional.empty()), 2 * hour))
+                .isTrue();
+    }
+
+    private Path snapshotOf(Node node) {
+        return folder.resolve("snapshot-" + node.name);
+    }
+
+    private static Optional<SiteReport> saw(LedgerProgress progress) {
+        return Optional.of(new SiteReport(progress.term(), progress));
+    }
+
+    private static void startAll(Coordinators cluster) throws IOException {
+        for (Node node : cluster.nodes) {
+            node.start();
+        }
+    }
+
+    private static Node startUntilRefused(Coordinators cluster) throws IOException {
+        startAll(cluster);
+        return await().until(
+                        () -> cluster.nodes.stream()
+                                .filter(node -> node.ledger
+                                        .whyItAwaitsSites()
+                                        .orElse("")
+                                        .contains("out of date"))
+                                .findAny(),
+                        Optional::isPresent)
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,101 @@
+package org.larkspur.site.gateway;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.larkspur.algebra.Checksum;
+import org.larkspur.protocol.codec.LedgerProgress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers how far the leader's ledger has come, to tell a coordinator that starts. The file is written in the background and never
+ * synced: a site that knows too little only leaves the matter to the other sites.
+ */
+final class LedgerWitness implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerWitness.class);
+    private static final int FIELD_BYTES = 2 * Long.BYTES;
+    private static final int BYTES = FIELD_BYTES + Integer.BYTES;
+
+    private final Path file;
+    private LedgerProgress progress = LedgerProgress.NONE;
+    private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    private boolean writeWaits;
+    private boolean failing;
+    private boolean closed;
+
+    LedgerWitness(Path markFolder) {
+        file = markFolder.resolve("ledger-progress");
+        try {
+            if (Files.exists(file)) {
+                progress = decode(Arrays.copyOf(Files.readAllBytes(file), BYTES));
+            }
+        } catch (IOException e) {
+            LOG.warn("{} is of no use until a leader has been heard: {}", file, e.getMessage());
+        }
+    }
+
+    synchronized LedgerProgress progress() {
+        return progress;
+    }
+
+    /** For the word of the leader that the site follows. Its term may be lower than the last one's, if the ledger was begun anew. */
+    synchronized void hear(LedgerProgress said) {
+        if (closed || said.equals(LedgerProgress.NONE) || (said.term() == progress.term() && !said.isAfter(progress))) {
+            return;
+        }
+        progress = said;
+        if (!writeWaits) {
+            writeWaits = true;
+            written = written.thenRunAsync(this::write, Thread::startVirtualThread);
+        }
+    }
+
+    /** Waits for the last write, unless the disk has stalled. */
+    @Override
+    public void close() {
+        CompletableFuture<Void> last;
+        synchronized (this) {
+            closed = true;
+            last = written;
+        }
+        last.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+    }
+
+    private void write() {
+        byte[] content;
+        synchronized (this) {
+            writeWaits = false;
+            content = encode(progress);
+        }
+        try {
+            Files.write(file, content, StandardOpenOption.CREATE);
+            failing = false;
+        } catch (IOException e) {
+            if (!failing) {
+                LOG.warn("{} cannot be brought up to date for now: {}", file, e.toString());
+            }
+            failing = true;
+        }
+    }
+
+    private static byte[] encode(LedgerProgress value) {
+        ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(value.term()).putLong(value.writes());
+        return bytes.putInt(Checksum.of(Arrays.copyOf(bytes.array(), FIELD_BYTES)))
+                .array();
+    }
+
+    private static LedgerProgress decode(byte[] bytes) throws IOException {
+        ByteBuffer fields = ByteBuffer.wrap(bytes);
+        LedgerProgress value = new LedgerProgress(fields.getLong(), fields.getLong());
+        if (!Arrays.equals(encode(value), bytes)) {
+            throw new IOException("it fails its checksum");
+        }
+        return value;
+    }
+}
