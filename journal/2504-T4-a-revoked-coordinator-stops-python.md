@@ -8,6 +8,9 @@
 
 **Fix.** It passes that coordinator over, and raises at once only if it trusts none. It never sends its token to one that it does not trust.
 
+**The command** had the same line, which a test showed to be dead: the certificate's error lies one cause deeper than it looked. So it passed such a coordinator over by luck, and a wrong `--ca` took all its patience.
+It now does as Python does. It also took a 503 from the OpenID provider for the end of the sign-in, and left its running job. That is now tried again like any outage.
+
 **Cost.** With a wrong `ca.pem` while one coordinator is down, the error comes only after `patience`.
 
-**Test.** `test_a_coordinator_whose_certificate_is_revoked_is_passed_over`.
+**Test.** `test_a_coordinator_whose_certificate_is_revoked_is_passed_over`, and the last two of `ApiClientTest`.

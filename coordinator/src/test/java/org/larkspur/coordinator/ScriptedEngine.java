@@ -78,7 +78,8 @@ public final class ScriptedEngine implements Engine {
             throw new StackOverflowError("a secret");
         }
         if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard")
-                .contains(submission.script())) {
+                        .contains(submission.script())
+                && !submission.script().startsWith("#")) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
         }
         return new Explanation(

@@ -14,12 +14,14 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -147,6 +149,7 @@ public final class ApiClient {
         boolean isPlanned = method.equals("POST");
         int waits = 0;
         boolean renewed = false;
+        Set<URI> untrusted = new HashSet<>();
         while (true) {
             URI coordinator = coordinators.get(current);
             Duration timeout = isPlanned ? scriptTimeout.multipliedBy(1L << Math.min(waits, 3)) : ANSWER_TIMEOUT;
@@ -163,8 +166,12 @@ public final class ApiClient {
                 obstacle = obstacle(response);
                 moveOn(response.headers().firstValue("Location").map(coordinator::resolve));
             } catch (IOException e) {
-                if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
-                    throw new CommandFailure(coordinator + " has a certificate that --ca does not vouch for");
+                if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(CertificateException.class::isInstance)) {
+                    untrusted.add(coordinator);
+                    if (untrusted.containsAll(coordinators)) {
+                        throw new CommandFailure(coordinator + " has a certificate that --ca does not vouch for");
+                    }
                 }
                 if (isPlanned && e instanceof HttpTimeoutException && waits < PLANNING_WAITS && leads(coordinator)) {
                     waits++;

@@ -172,6 +172,11 @@ public final class SignIn implements Bearer {
         http.setConnectTimeout(TIMEOUT_MILLIS);
         http.setReadTimeout(TIMEOUT_MILLIS);
         http.setAccept("application/json");
-        return http.send();
+        HTTPResponse response = http.send();
+        // A provider that is down or busy has refused nothing.
+        if (response.getStatusCode() >= 500 || response.getStatusCode() == 429) {
+            throw new IOException(http.getURI() + " answers " + response.getStatusCode());
+        }
+        return response;
     }
 }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,10 +24,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
+import org.larkspur.protocol.identity.Authority;
 
 class ApiClientTest {
     private static final SubmitRequest REQUEST = new SubmitRequest("print(1)", Map.of(), null, Map.of());
@@ -127,6 +133,42 @@ class ApiClientTest {
                 .hasMessageContainingAll("north has yet to connect", "may have been accepted");
     }
 
+    @Test
+    void aCoordinatorWhoseCertificateIsNotTrustedIsPassedOver() throws Exception {
+        HttpsServer stranger = HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        stranger.setHttpsConfigurator(new HttpsConfigurator(Authority.create()
+                .issueToCoordinator("hub", List.of("127.0.0.1"))
+                .sslContext()));
+        stranger.start();
+        servers.add(stranger);
+        URI untrusted = URI.create("https://127.0.0.1:" + stranger.getAddress().getPort());
+
+        assertThat(client(Duration.ofMinutes(1), untrusted, coordinator(new Reply(200, "42")))
+                        .get("/")
+                        .asInt())
+                .isEqualTo(42);
+        assertThatThrownBy(() -> client(Duration.ofMinutes(1), untrusted).get("/"))
+                .hasMessage(untrusted + " has a certificate that --ca does not vouch for");
+    }
+
+    @Test
+    void aSignInOutlastsItsProvidersOutage(@TempDir Path folder) throws Exception {
+        Reply expired = new Reply(401, "{\"error\": {\"code\": \"UNAUTHORIZED\", \"message\": \"expired\"}}");
+        URI api = coordinator(expired, expired, new Reply(200, "42"));
+        String renewed = "eyJhbGciOiJub25lIn0.e30.";
+        URI provider = coordinator(new Reply(503, "{}"), new Reply(200, """
+            {"access_token": "a", "token_type": "Bearer", "id_token": "%s"}""".formatted(renewed)));
+        Path saved = Files.writeString(folder.resolve("sign-in.json"), """
+            {"api": ["%s"], "token_endpoint": "%s", "client_id": "c", "id_token": "old", "refresh_token": "r"}""".formatted(api, provider));
+        SignIn signIn = SignIn.savedFor(List.of(api), saved).orElseThrow();
+
+        assertThat(new ApiClient(HttpClient.newHttpClient(), List.of(api), signIn, Duration.ofMinutes(1))
+                        .get("/")
+                        .asInt())
+                .isEqualTo(42);
+        assertThat(signIn.token()).isEqualTo(renewed);
+    }
+
     private static ApiClient client(Duration patience, URI... coordinators) {
         return new ApiClient(HttpClient.newHttpClient(), List.of(coordinators), () -> "t0k3n", patience);
     }
@@ -141,6 +183,7 @@ class ApiClientTest {
             if (reply.status() == 307) {
                 exchange.getResponseHeaders().add("Location", reply.text());
             }
+            exchange.getResponseHeaders().add("Content-Type", "application/json");
             exchange.sendResponseHeaders(reply.status(), 0);
             exchange.getResponseBody().write(reply.text().getBytes(StandardCharsets.UTF_8));
             exchange.close();
