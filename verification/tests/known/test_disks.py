@@ -22,7 +22,7 @@ def test_an_erased_borrowers_rare_value_is_in_no_file(start, tmp_path):
     cluster = start()
     site = cluster.folder / "nodes" / "north"
 
-    cluster.command("publish", "north", tmp_path / "next")
+    cluster.command("publish", "--allow-dropped-rows", "north", tmp_path / "next")
     (site / "policy.json").write_text(json.dumps(json.loads((site / "policy.json").read_text()) | {"kept_versions": 0}))
     listed = site / "marks" / "store" / "publications.json"
     eventually(lambda: len(json.loads(listed.read_text())["publications"]) == 1, 185, "the old version to go")

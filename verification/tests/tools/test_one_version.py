@@ -30,7 +30,7 @@ def cluster(tmp_path_factory):
 def publish(cluster, tmp_path):
     def publish(frame):
         frame.to_csv(tmp_path / "loans.csv", index_label="key")
-        cluster.command("publish", "north", tmp_path)
+        cluster.command("publish", "--allow-dropped-rows", "north", tmp_path)
 
     publish(FIRST)
     return publish

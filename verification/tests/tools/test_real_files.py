@@ -176,7 +176,7 @@ def test_a_publication_keeps_the_schema_and_reports_an_undeclared_level(cluster,
     )
 
     part[:-500].to_csv(tmp_path / "loans.csv", index=False)
-    cluster.command("publish", "lender-a", tmp_path)
+    cluster.command("publish", "--allow-dropped-rows", "lender-a", tmp_path)
     matches(cluster.run(count, {}), n=np.array([[(loans.drop(part.index[-500:]).home == "own").sum()]]))
 
     larkspur("schema", tmp_path / "loans.csv")

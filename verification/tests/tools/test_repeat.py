@@ -36,7 +36,7 @@ def test_a_repeat_outlives_two_publications_and_a_restart(tmp_path):
         for month, sites in {1: ["north"], 2: keys}.items():
             for site in sites:
                 rows = book(keys[site] + month, ["income", "debt" if month == 1 else "owed"])
-                cluster.command("publish", site, write(tmp_path / f"{site}-{month}", rows, keys[site]))
+                cluster.command("publish", "--allow-dropped-rows", site, write(tmp_path / f"{site}-{month}", rows, keys[site]))
         cluster.kill("north")
         cluster.command("start", "north")
         eventually(lambda: cluster.is_ready("north"), 120, "the site to start")

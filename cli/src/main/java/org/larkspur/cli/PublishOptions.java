@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 
 /** The flags by which an owner says what a folder does to the datasets that are served. */
 public final class PublishOptions {
-    @Option(names = DroppedRows.FLAG, description = "Publish even if a dataset loses over a tenth of its rows.")
+    @Option(names = DroppedRows.FLAG, description = "Publish even if a dataset loses rows or columns.")
     private boolean allowDrops;
 
     @Option(
@@ -27,6 +27,11 @@ public final class PublishOptions {
             description = "Append rows without keys even if the very same rows were added before.")
     private boolean allowRepeats;
 
+    @Option(
+            names = RepeatedRows.SKIP_FLAG,
+            description = "Leave out a file without keys whose very rows were added before, and append the others.")
+    private boolean skipRepeats;
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -36,13 +41,21 @@ public final class PublishOptions {
                     Exit.USAGE,
                     "%s drops no rows, so it takes no %s".formatted(SiteStore.APPEND_FLAG, DroppedRows.FLAG));
         }
-        if (allowRepeats && !append) {
-            throw new CommandFailure(Exit.USAGE, RepeatedRows.FLAG + " needs " + SiteStore.APPEND_FLAG);
+        if ((allowRepeats || skipRepeats) && !append) {
+            throw new CommandFailure(
+                    Exit.USAGE,
+                    (allowRepeats ? RepeatedRows.FLAG : RepeatedRows.SKIP_FLAG) + " needs " + SiteStore.APPEND_FLAG);
         }
+        if (allowRepeats && skipRepeats) {
+            throw new CommandFailure(
+                    Exit.USAGE, "give either %s or %s".formatted(RepeatedRows.FLAG, RepeatedRows.SKIP_FLAG));
+        }
+        RepeatedRows repeats =
+                allowRepeats ? RepeatedRows.ALLOW : skipRepeats ? RepeatedRows.SKIP : RepeatedRows.REFUSE;
         DefaultPolicy.closeBeforePublishing(
                 site.policyFile(), command.commandLine().getErr());
         return append
-                ? SiteAdmin.append(site, folder, allowRepeats ? RepeatedRows.ALLOW : RepeatedRows.REFUSE)
+                ? SiteAdmin.append(site, folder, repeats)
                 : SiteAdmin.publish(site, folder, allowDrops ? DroppedRows.ALLOW : DroppedRows.REFUSE);
     }
 }

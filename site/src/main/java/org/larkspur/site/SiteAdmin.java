@@ -40,6 +40,9 @@ public final class SiteAdmin {
     /** Or with this, if they are to be added even where they repeat an earlier append. */
     static final String APPENDING_REPEATS = RepeatedRows.FLAG + " ";
 
+    /** Or with this, if such rows are to be left out. */
+    static final String SKIPPING_REPEATS = RepeatedRows.SKIP_FLAG + " ";
+
     private static final Duration RETRY = Duration.ofMillis(200);
     /** A site that was started a moment ago has not opened its port yet. */
     private static final Duration TIME_TO_LISTEN = Duration.ofSeconds(15);
@@ -58,7 +61,12 @@ public final class SiteAdmin {
 
     /** The same, for a folder of rows that are to be added to the site's datasets. */
     public static Published append(SiteConfig config, Path folder, RepeatedRows repeats) throws IOException {
-        return send(config, repeats == RepeatedRows.ALLOW ? APPENDING_REPEATS : APPENDING, folder);
+        String flag = switch (repeats) {
+            case REFUSE -> APPENDING;
+            case ALLOW -> APPENDING_REPEATS;
+            case SKIP -> SKIPPING_REPEATS;
+        };
+        return send(config, flag, folder);
     }
 
     private static Published send(SiteConfig config, String flag, Path folder) throws IOException {

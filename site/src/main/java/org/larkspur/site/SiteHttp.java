@@ -133,6 +133,8 @@ final class SiteHttp implements AutoCloseable {
             return store.append(Path.of(request.substring(SiteAdmin.APPENDING.length())));
         } else if (request.startsWith(SiteAdmin.APPENDING_REPEATS)) {
             return store.append(Path.of(request.substring(SiteAdmin.APPENDING_REPEATS.length())), RepeatedRows.ALLOW);
+        } else if (request.startsWith(SiteAdmin.SKIPPING_REPEATS)) {
+            return store.append(Path.of(request.substring(SiteAdmin.SKIPPING_REPEATS.length())), RepeatedRows.SKIP);
         } else if (request.startsWith(SiteAdmin.ALLOWING_DROPS)) {
             return store.publishAndReport(
                     Path.of(request.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW);

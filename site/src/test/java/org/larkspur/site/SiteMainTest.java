@@ -88,7 +88,9 @@ class SiteMainTest {
     void publishesAndStillServesThatVersionAfterAKillAndALostDisk() throws Exception {
         Process site = start();
         Published published = SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE);
-        assertThat(published.summary()).isEqualTo("Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)");
+        assertThat(published.summary())
+                .isEqualTo(
+                        "Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read");
         DataVersion second = published.version();
         assertThat(get("/health")).contains(second.name());
         assertThat(get("/metrics"))
@@ -150,7 +152,8 @@ class SiteMainTest {
         start();
         assertThat(SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE)
                         .summary())
-                .isEqualTo("Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)");
+                .isEqualTo(
+                        "Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read");
     }
 
     @Test

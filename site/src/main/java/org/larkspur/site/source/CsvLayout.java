@@ -72,11 +72,7 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
                 format,
                 above,
                 rows.subList(0, title).stream().anyMatch(row -> filled(row) > 0),
-                fitted(
-                        rows.get(title),
-                        rows.subList(title + 1, rows.size()),
-                        given,
-                        lines.stream().skip(above + 1L).anyMatch(line -> line.startsWith("\""))));
+                fitted(rows.get(title), rows.subList(title + 1, rows.size()), given));
     }
 
     private static List<String> firstLines(Path file, Format format) throws IOException {
@@ -180,7 +176,7 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
     }
 
     /** With or without empty cells at its end, as the rows have them, or with one for their names. */
-    private static List<String> fitted(List<String> header, List<List<String>> rows, Format given, boolean quoted)
+    private static List<String> fitted(List<String> header, List<List<String>> rows, Format given)
             throws ImportException {
         int width = usualWidth(rows);
         List<String> fitted = new ArrayList<>(header);
@@ -190,7 +186,7 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
                     .toList();
             if (Boolean.TRUE.equals(given.rowNames())) {
                 fitted.addFirst("");
-            } else if (given.rowNames() == null && mayBeginWithNames(header, full, quoted)) {
+            } else if (given.rowNames() == null && mayBeginWithNames(header, full)) {
                 throw new ImportException(
                         "its rows have one cell more than its header. Either they begin with row names, as R writes them, or they end with a separator. To say which, "
                                 + Format.advice("row_names", "true or false"));
@@ -205,11 +201,11 @@ record CsvLayout(Format format, int linesAbove, boolean titled, List<String> hea
         return fitted;
     }
 
-    /** R's row names all differ, and are whole numbers or quoted. A key would then stand one cell further right. */
-    private static boolean mayBeginWithNames(List<String> header, List<List<String>> rows, boolean quoted) {
+    /** R's row names all differ. A key would then stand one cell further right. */
+    private static boolean mayBeginWithNames(List<String> header, List<List<String>> rows) {
         int key = header.indexOf(RowSource.KEY);
         return rows.stream().noneMatch(row -> has(row, header.size()))
-                && identifies(rows, 0, quoted ? ".+" : "\\d+")
+                && identifies(rows, 0, ".+")
                 && (key < 0 || identifies(rows, key + 1, "-?\\d+|[\\d.]+e\\+\\d+"));
     }
 

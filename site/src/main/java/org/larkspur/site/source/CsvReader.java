@@ -96,8 +96,6 @@ final class CsvReader extends FormatReader {
         private final LabelledLines labelled;
         private long rows;
         private long statedRows = -1;
-        private long firstNote;
-        private boolean sawLoneCell;
 
         Pass(List<Field> fields, RowSource.Sink sink) {
             this.fields = fields;
@@ -108,7 +106,7 @@ final class CsvReader extends FormatReader {
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
             this.totals = new Totals(fields, keyAt >= 0, format().rows() != null, "line");
-            this.labelled = new LabelledLines(fields, totals, format().rows() != null);
+            this.labelled = new LabelledLines(header, fields, totals, format().rows() != null);
         }
 
         /** What can be done for a line without those above it. It reads no field of this, whose counts change with every row. */
@@ -149,16 +147,16 @@ final class CsvReader extends FormatReader {
                         line += next.lines;
                     }
                 }
+                if (table instanceof OneColumnText column && statedRows < 0) {
+                    column.requireClearEnd(line);
+                }
             } catch (IOException e) {
                 throw TextFile.explained(e, format(), line);
             }
             if (heldLine > 0) {
                 send(held, heldLine, true);
             }
-            if (firstNote > 0) {
-                throw new ImportException("line " + firstNote + " looks like a note under the table. Delete it");
-            }
-            labelled.requireNoneAtTheEnd();
+            labelled.requireNone();
             totals.requireNone(rows);
             if (statedRows >= 0 && statedRows != rows) {
                 throw new ImportException(
@@ -198,17 +196,16 @@ final class CsvReader extends FormatReader {
         private void send(Line row, long line, boolean last) throws IOException {
             List<String> texts = row.texts;
             requireWidth(texts, line);
-            Optional<String> label = labelled.labelOf(texts);
-            if (label.isPresent()
-                    && labelled.passesOver(label.get(), texts, numbersOf(texts), hasKey(texts), line, last)) {
+            if (last && labelled.isTotal(texts, numbersOf(texts), hasKey(texts))) {
                 return;
             }
-            watchForNotes(texts, line);
+            boolean hasLabel = labelled.watches()
+                    && labelled.add(texts, row.cells == null ? numbersOf(texts) : row.cells, line, last);
             double[] cells = row.cells == null ? new double[positions.length] : row.cells;
             for (int i = 0; row.cells == null && i < cells.length; i++) {
                 cells[i] = decode(fields.get(i), texts.get(positions[i]), "line", line);
             }
-            totals.add(cells, line);
+            totals.add(cells, line, hasLabel);
             sink.accept(keyAt < 0 ? RowSource.FIRST_ROW_NUMBER + rows : key(texts.get(keyAt), line), cells, 0);
             rows++;
         }
@@ -230,21 +227,6 @@ final class CsvReader extends FormatReader {
                 }
             }
             return cells;
-        }
-
-        /** A spreadsheet pads notes under the table to the width of a row. If a row above is like them, they are rows too. */
-        private void watchForNotes(List<String> texts, long line) {
-            String lead = texts.getFirst();
-            boolean lone = texts.size() > 2
-                    && texts.get(1).isEmpty()
-                    && texts.getLast().isEmpty()
-                    && CsvLayout.filled(texts) == 1;
-            if (!lone) {
-                sawLoneCell |= firstNote > 0;
-                firstNote = 0;
-            } else if (firstNote == 0 && !sawLoneCell && labelled.isRemark(lead)) {
-                firstNote = line;
-            }
         }
 
         private void requireWidth(List<String> texts, long line) throws ImportException {

@@ -2,6 +2,7 @@ package org.larkspur.site.source;
 
 import java.text.Normalizer;
 import java.util.Currency;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Currencies;
 
 /** The ways to write a currency beside an amount: its ISO code, or a sign that several currencies may share. */
 final class CurrencyNames {
@@ -31,8 +33,10 @@ final class CurrencyNames {
     }
 
     /** Some columns' units as they are compared between sites. One that is not known, such as TEUR, is compared as it is written. */
-    static Map<String, String> among(Map<String, String> units, List<String> columns) {
-        return units.entrySet().stream()
+    static Map<String, String> among(Map<String, String> units, Set<String> durations, List<String> columns) {
+        Map<String, String> all = new HashMap<>(units);
+        durations.forEach(column -> all.put(column, Currencies.DURATION));
+        return all.entrySet().stream()
                 .filter(unit -> columns.contains(unit.getKey()))
                 .collect(Collectors.toMap(Map.Entry::getKey, unit -> codeOf(unit.getValue())));
     }

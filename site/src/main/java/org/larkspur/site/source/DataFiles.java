@@ -100,7 +100,8 @@ final class DataFiles {
                         .in(folder.relativize(file));
             }
         }
-        PartNames.requireNoCopy(folder, files.stream().map(folder::relativize).toList());
+        PartNames.requireSideBySide(
+                folder, files.stream().map(folder::relativize).toList());
         CommitMarkers.requireCurrent(folder, visibleIn(folder));
         return files;
     }

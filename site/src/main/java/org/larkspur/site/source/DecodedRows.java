@@ -16,12 +16,14 @@ final class DecodedRows implements RowSource {
     private final Schema schema;
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
+    private final boolean hasKinds;
     private FormatSurvey survey;
 
     DecodedRows(FormatReader reader, SchemaFile agreed) throws ImportException {
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
         this.skip = agreed.skip();
+        this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
                 agreed.rare(),
                 Stream.concat(reader.columns().stream(), skip.stream()).toList(),
@@ -45,7 +47,7 @@ final class DecodedRows implements RowSource {
 
     @Override
     public Map<String, String> currencies() throws IOException {
-        return CurrencyNames.among(survey().units(), columns());
+        return CurrencyNames.among(survey().units(), reader.durations(), columns());
     }
 
     @Override
@@ -58,6 +60,7 @@ final class DecodedRows implements RowSource {
     @Override
     public void sendTo(Sink sink) throws IOException {
         Map<String, Format> formats = survey().byColumn(columns());
+
         long[] rows = {0};
         reader.read(
                 schema.columns().stream()
@@ -67,6 +70,9 @@ final class DecodedRows implements RowSource {
                     rows[0]++;
                     sink.accept(key, cells, from);
                 });
+        if (!hasKinds) {
+            survey().requireNoMonths();
+        }
         Long stated = reader.format().rows();
         if (stated != null && stated != rows[0]) {
             throw new ImportException(

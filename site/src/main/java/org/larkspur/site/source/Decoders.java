@@ -36,7 +36,7 @@ final class Decoders {
             case BOOLEAN -> Decoders::flag;
             case DATE -> remembering(text -> date(text, format));
             case TEXT -> {
-                FormatReader.Decoder bySpelling = bySpelling(column, rare);
+                FormatReader.Decoder bySpelling = bySpelling(column, rare, reader.hasNulls());
                 yield reader.storedKind(column.name()) == Column.Kind.NUMBER ? byValue(column, bySpelling) : bySpelling;
             }
         };
@@ -111,7 +111,7 @@ final class Decoders {
     }
 
     /** Levels that look alike stay apart, if a schema lists both. Any other spelling of a level is that level. */
-    private static FormatReader.Decoder bySpelling(Column column, Set<String> rare) {
+    private static FormatReader.Decoder bySpelling(Column column, Set<String> rare, boolean hasNulls) {
         Map<String, Double> levels = codesOf(column);
         Map<String, Double> codes = new HashMap<>(levels);
         column.levels().forEach(level -> codes.putIfAbsent(Spelling.of(level), levels.get(level.strip())));
@@ -131,6 +131,12 @@ final class Decoders {
             }
             String text = Spelling.of(cell);
             code = codes.getOrDefault(text, Double.NaN);
+            if (Double.isNaN(code) && hasNulls && text.equals("NA")) {
+                throw new BadCell(
+                        "has the text NA, in a file that has nulls of its own,",
+                        "If it is a value, add it to the schema's levels or the rare values. If it is missing, "
+                                + Format.advice("missing", "[\"NA\"]"));
+            }
             return !Double.isNaN(code) || isMissing(text, Column.Kind.TEXT)
                     ? code
                     : required(unlisted, "one of the schema's levels", "");

@@ -13,6 +13,21 @@ final class Floats {
     /** In 4096ths. */
     private static final int LOG10_OF_2 = 1233;
 
+    /** The 16, 32 or 64 bits in which a file stores a number. */
+    enum Width {
+        HALF,
+        SINGLE,
+        DOUBLE;
+
+        double round(double value) {
+            return switch (this) {
+                case HALF -> Float.float16ToFloat(Float.floatToFloat16((float) value));
+                case SINGLE -> (float) value;
+                case DOUBLE -> value;
+            };
+        }
+    }
+
     private Floats() {}
 
     /** Such as -1012.50, as most cells are, or else NaN. Its digits and their power of ten are exact, so their quotient is rounded rightly. */
@@ -65,5 +80,18 @@ final class Floats {
             return value;
         }
         return Double.parseDouble(Float.toString(value));
+    }
+
+    /** The same for a float of 16 bits, whose 0.8 is 0.7998046875. A whole number stays as it is. */
+    static double halfAsWritten(double value) {
+        if (Double.isNaN(value) || value == Math.rint(value)) {
+            return value;
+        }
+        for (int places = 1; ; places++) {
+            double decimal = Math.rint(value * POWERS_OF_TEN[places]) / POWERS_OF_TEN[places];
+            if (Width.HALF.round(decimal) == value) {
+                return decimal;
+            }
+        }
     }
 }

@@ -38,12 +38,8 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
     interface Decoder {
         double decode(String text) throws BadCell;
 
-        /**
-         * What a number or a date stands for that the file stores as one.
-         *
-         * @param narrow whether it was stored in 32 bits
-         */
-        default double stored(double value, boolean narrow) throws BadCell {
+        /** What a number or a date stands for that the file stores as one. */
+        default double stored(double value, Floats.Width width) throws BadCell {
             return value;
         }
     }
@@ -90,6 +86,11 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
     /** Whether lines above the header were taken for a title. */
     boolean hasTitle() {
         return false;
+    }
+
+    /** The columns whose ticks are read as days. */
+    Set<String> durations() {
+        return Set.of();
     }
 
     /** The columns that only the names of folders hold. A schema may leave them out. */

@@ -69,6 +69,17 @@ final class FormatSurvey {
         }
     }
 
+    /** For a file without a schema, all of whose columns would be numbers. */
+    void requireNoMonths() throws ImportException {
+        for (Map.Entry<String, KindTally> column : numbers.entrySet()) {
+            if (column.getValue().holdsMonths()) {
+                throw new ImportException(
+                        "column '%s' has only cells like 01.2024, which may be months. Give it the kind date or number in a schema: see 'larkspur schema'"
+                                .formatted(column.getKey()));
+            }
+        }
+    }
+
     /** How to read each of these columns. */
     Map<String, Format> byColumn(List<String> columns) {
         Character mark = decimal();

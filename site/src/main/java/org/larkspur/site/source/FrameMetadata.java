@@ -34,17 +34,22 @@ final class FrameMetadata {
      * @param expression in SQL, with @ for the column. Null if there is none
      * @param type of its result
      */
-    record Meaning(String expression, String type) {}
+    record Meaning(String expression, String type) {
+        boolean isDuration() {
+            return type.equals("DOUBLE");
+        }
+    }
 
     private final Map<String, Meaning> meanings = new HashMap<>();
     private final Map<String, String> ranges = new HashMap<>();
 
     FrameMetadata(Statement statement, String literal) throws SQLException, ImportException {
-        try (ResultSet notes = statement.executeQuery("SELECT decode(key), decode(value) FROM parquet_kv_metadata("
-                + literal + ") WHERE key IN ('ARROW:schema', 'pandas')")) {
+        try (ResultSet notes = statement.executeQuery(
+                "SELECT decode(key), decode(value), (SELECT num_rows FROM parquet_file_metadata(" + literal
+                        + ")) FROM parquet_kv_metadata(" + literal + ") WHERE key IN ('ARROW:schema', 'pandas')")) {
             while (notes.next()) {
                 if (notes.getString(1).equals("pandas")) {
-                    readPandas(JSON.readTree(notes.getString(2)));
+                    readPandas(JSON.readTree(notes.getString(2)), notes.getLong(3));
                 } else {
                     readArrow(ByteBuffer.wrap(Base64.getMimeDecoder().decode(notes.getString(2)))
                             .order(ByteOrder.LITTLE_ENDIAN));
@@ -67,9 +72,17 @@ final class FrameMetadata {
                 .findFirst();
     }
 
-    private void readPandas(JsonNode notes) {
+    /** Arrow keeps the note when it slices or partitions a frame. Like pandas, this ignores a range that is not as long as the file. */
+    private void readPandas(JsonNode notes, long rows) {
         for (JsonNode index : notes.path("index_columns")) {
-            if (index.path("kind").asText().equals("range")) {
+            if (index.path("kind").asText().equals("range")
+                    && rows
+                            == Math.max(
+                                    0,
+                                    Math.ceilDiv(
+                                            index.path("stop").asLong()
+                                                    - index.path("start").asLong(),
+                                            index.path("step").asLong()))) {
                 ranges.put(
                         index.path("name").asText(),
                         "(" + index.path("start").asLong() + " + (row_number() OVER () - 1) * "

@@ -21,6 +21,8 @@ final class KindTally {
     /** 4+, &lt;1 or 5-9, which are the names of groups. */
     private static final Pattern BAND = Pattern.compile("\\d+ ?\\+|[<>]=? ?\\d+|\\d+ ?- ?\\d+");
 
+    private static final Pattern MONTH = Pattern.compile("(0[1-9]|1[0-2])\\.(19|20)\\d\\d");
+
     /** A number or a date that cannot be read as it is written still counts as one. */
     private final long[] counts = new long[Kind.values().length];
 
@@ -31,6 +33,8 @@ final class KindTally {
 
     private long measureCells;
     private long bands;
+    private long months;
+    private boolean paddedMonth;
     private long formatted;
 
     private final Set<Character> decimalMarks = new HashSet<>();
@@ -61,6 +65,10 @@ final class KindTally {
                     : Kind.TEXT;
         } else if (kind == Kind.NUMBER && !decimalMarks.contains('.') && text.indexOf('.') >= 0) {
             notePoint(text);
+        }
+        if (text.length() == 7 && text.charAt(2) == '.' && MONTH.matcher(text).matches()) {
+            months++;
+            paddedMonth |= text.startsWith("0");
         }
         counts[kind.ordinal()]++;
         keep(kind == Kind.TEXT ? words : values, text);
@@ -131,6 +139,8 @@ final class KindTally {
         measures.addAll(other.measures);
         measureCells += other.measureCells;
         bands += other.bands;
+        months += other.months;
+        paddedMonth |= other.paddedMonth;
         formatted += other.formatted;
     }
 
@@ -163,6 +173,11 @@ final class KindTally {
                 && wordCells() < cells()
                 && one.cells() > 0
                 && one.counts[usualValue().ordinal()] == 0;
+    }
+
+    /** Every cell is like 11.2024, and some like 01.2024, as nobody writes a number. */
+    boolean holdsMonths() {
+        return paddedMonth && months == cells();
     }
 
     Kind usualValue() {

@@ -1,127 +1,167 @@
 package org.larkspur.site.source;
 
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 
 /**
- * Decides about the lines of a text file that begin with a word such as "Total" or "Average". Only a last line whose sums are all
- * right is left out, and never one with a key or a level. Any other is a row, or stops the import.
+ * Finds the lines of a text file that are laid out unlike its rows: headings, notes, and summaries such as "Average". A line has a
+ * label if it has words that are new to their column. What they say does not matter, and a label alone refuses nothing.
  */
 final class LabelledLines {
-    private static final Set<String> STATISTICS = Set.of(
-            ("total totals totale totales totalt totaal subtotal subtotals subtotale subtotales subtotaal sum gesamt gesamtergebnis итого 合計 合计"
-                            + " average averages mean avg mittelwert durchschnitt moyenne promedio gemiddelde median minimum maximum"
-                            + " count anzahl stdev stddev deviation variance")
-                    .split(" "));
+    /** As spreadsheets call their last line of sums. */
+    private static final Pattern TOTAL = Pattern.compile(
+            "(?iu)((grand )?total[est]?( g[eé]n[eé]ral)?|totaal|sum|summe|gesamt(summe|ergebnis)?|итого|合計|合计) ?:?");
 
-    /** These are also people's names and codes, so they raise a doubt only at the end of the table. */
-    private static final Set<String> SHORT = Set.of("min", "max", "std", "sd");
+    private static final int COLUMNS_WATCHED = 4;
+    private static final int HEADINGS_COMPARED = 1000;
 
-    private static final Set<String> QUALIFIERS = Set.of("grand", "sub", "weighted", "overall", "standard");
-    private static final Pattern BETWEEN_WORDS = Pattern.compile("[ :.()-]+");
+    /** Above so few rows, any words and any gap are new. */
+    private static final int FEWEST_ROWS = 20;
 
     private final Set<String> levels;
     private final Totals totals;
-    private final boolean counted;
+    private final boolean keyed;
     private final boolean drafting;
+    private final int[] watched;
+    private final List<TextForms> forms;
+    private final Set<String> headings = new HashSet<>();
+    private long rows;
+    private long bareLines;
+    private long rowsAboveHeadings;
+    private long firstHeading;
+    private boolean hasBareRows;
 
     /** The first of the doubtful lines that no plain row has followed, or 0. */
-    private long firstDoubtful;
+    private long firstClosing;
 
     /** @param counted whether the owner has stated the number of rows, which then settles every doubt */
-    LabelledLines(List<FormatReader.Field> fields, Totals totals, boolean counted) {
+    LabelledLines(List<String> header, List<FormatReader.Field> fields, Totals totals, boolean counted) {
         this.levels = fields.stream().flatMap(field -> field.levels().stream()).collect(Collectors.toSet());
         this.totals = totals;
-        this.counted = counted;
+        this.keyed = header.contains(RowSource.KEY);
         this.drafting = FormatReader.Field.allObserve(fields);
+        Set<String> values = fields.stream()
+                .filter(field -> field.kind() != Column.Kind.TEXT)
+                .map(FormatReader.Field::name)
+                .collect(Collectors.toSet());
+        this.watched = IntStream.range(0, header.size())
+                .filter(at ->
+                        !values.contains(header.get(at)) && !header.get(at).equals(RowSource.KEY))
+                .limit(drafting || counted ? 0 : COLUMNS_WATCHED)
+                .toArray();
+        this.forms = IntStream.of(watched).mapToObj(_ -> new TextForms()).toList();
     }
 
-    /** The line's first cell that is not empty, if it has such a word and is no level. Every line is shown to this, in order. */
-    Optional<String> labelOf(List<String> texts) {
-        for (String text : texts) {
-            if (!text.isEmpty()) {
-                if (Character.isLetter(text.charAt(0))
-                        && !isLevel(text)
-                        && wordsOf(text).stream()
-                                .anyMatch(word -> isStatistic(word)
-                                        || (SHORT.contains(word)
-                                                && !DataFiles.DIGITS
-                                                        .matcher(text)
-                                                        .find()))) {
-                    return Optional.of(text);
-                }
-                break;
-            }
-        }
-        firstDoubtful = 0;
-        return Optional.empty();
+    /** Whether the last line is the table's totals, and no row. A draft reads no numbers, and leaves it to the import to check them. */
+    boolean isTotal(List<String> texts, double[] cells, boolean hasKey) {
+        return !hasKey && (keyed || beginsWithTotal(texts)) && (drafting || totals.areIn(cells, 2));
+    }
+
+    private boolean beginsWithTotal(List<String> texts) {
+        return texts.stream()
+                .filter(LabelledLines::isWords)
+                .limit(1)
+                .anyMatch(text -> TOTAL.matcher(text).matches() && !levels.contains(text));
+    }
+
+    /** Whether it needs to see the lines. */
+    boolean watches() {
+        return watched.length > 0;
     }
 
     /**
-     * Whether a line with a label is the table's line of totals, which ends it. A draft reads no numbers, and leaves it to
-     * the import to check them.
+     * Takes each other line, before {@link Totals} does.
      *
-     * @throws ImportException if it may be neither that nor a borrower
+     * @return whether it has a label
      */
-    boolean passesOver(String label, List<String> texts, double[] cells, boolean hasKey, long line, boolean last)
-            throws ImportException {
-        boolean bare = wordsOf(label).stream().allMatch(word -> isStatistic(word) || QUALIFIERS.contains(word));
-        // A firm called Total Wine has other text, and no amount above all the rest.
-        boolean likeBorrower = !totals.isExceededBy(cells)
-                && texts.stream().filter(LabelledLines::isWords).count() > 1;
-        if (drafting) {
-            return last && !hasKey && (bare || !likeBorrower);
+    boolean add(List<String> texts, double[] cells, long line, boolean last) throws ImportException {
+        boolean labelled = false;
+        boolean standsOut = false;
+        boolean bare = !keyed && !hasBareRows && texts.size() > 1 && isBare(texts);
+        for (int n = 0; n < watched.length; n++) {
+            String text = texts.get(watched[n]);
+            TextForms column = forms.get(n);
+            if (bare && !text.isEmpty()) {
+                noteBare(text, column.isNew(text), texts.size() > 2 || !column.isFreeText(), line);
+                labelled = true;
+            } else if (!text.isEmpty()) {
+                boolean label = column.add(text, line) < 2 && text.chars().anyMatch(Character::isLetter);
+                labelled |= label;
+                standsOut |= label && !column.isFreeText() && !levels.contains(text);
+            }
         }
-        boolean addsUp = totals.termsAddedIn(cells) >= (bare ? 2 : Totals.FEWEST_TERMS);
-        if (last && !hasKey && addsUp && totals.agreeWith(cells)) {
-            return true;
-        } else if (counted) {
-            return false;
-        } else if (hasKey
-                ? addsUp && totals.agreeWith(cells)
-                : totals.termsAddedIn(cells) > 2 || (bare && !likeBorrower)) {
-            throw totals.maybeSummary(firstDoubtful > 0 ? firstDoubtful : line);
+        int gaps = labelled && texts.contains("") ? totals.firstGapsIn(cells) : 0;
+        if ((gaps > 0 && totals.areIn(cells, 3)) || (last && labelled && beginsWithTotal(texts))) {
+            requireNone();
+            throw totals.maybeSummary(line);
         }
-        if (hasKey || (likeBorrower && !bare)) {
-            firstDoubtful = 0;
-        } else if (firstDoubtful == 0) {
-            firstDoubtful = line;
+        boolean odd = standsOut
+                ? gaps > 0 || totals.isFarExceededBy(cells)
+                : last && cells.length > 1 && 2 * gaps >= cells.length;
+        if (odd && !keyed && rows >= FEWEST_ROWS) {
+            firstClosing = firstClosing == 0 ? line : firstClosing;
+        } else if (!standsOut) {
+            firstClosing = 0;
         }
-        return false;
+        rows++;
+        return labelled;
+    }
+
+    private static boolean isBare(List<String> texts) {
+        int filled = 0;
+        for (int at = 0; at < texts.size() && filled < 2; at++) {
+            filled += texts.get(at).isEmpty() ? 0 : 1;
+        }
+        return filled == 1;
+    }
+
+    /**
+     * A line of one cell is a heading or a note, unless such lines show themselves to be rows: the first has words that rows above it have,
+     * or two have the same.
+     *
+     * @param telling false for a name beside a single missing cell
+     */
+    private void noteBare(String text, boolean isNew, boolean telling, long line) {
+        boolean isCode = text.indexOf(' ') < 0 && DataFiles.DIGITS.matcher(text).find();
+        hasBareRows = !telling || (!isNew && (firstHeading == 0 || isCode)) || headings.contains(text);
+
+        bareLines++;
+        if (headings.size() < HEADINGS_COMPARED) {
+            headings.add(text);
+        }
+        if (firstHeading == 0) {
+            firstHeading = line;
+            rowsAboveHeadings = rows;
+        }
     }
 
     /** Once every line has been seen. */
-    void requireNoneAtTheEnd() throws ImportException {
-        if (firstDoubtful > 0) {
-            throw totals.maybeSummary(firstDoubtful);
+    void requireNone() throws ImportException {
+        if (firstHeading > 0
+                && !hasBareRows
+                && rows >= FEWEST_ROWS
+                && (rowsAboveHeadings + bareLines == rows || !totals.gapsExplain(bareLines, rows))) {
+            throw new ImportException(
+                    "line %d looks like a note or a heading: it has words, and nothing else. Delete such lines or, if it is a borrower, %s"
+                            .formatted(firstHeading, Format.adviceToStateRows()));
+        }
+        OptionalLong nameless = keyed || watched.length == 0 || watched[0] > 0
+                ? OptionalLong.empty()
+                : forms.getFirst().firstWithoutIdentifier();
+        if (nameless.isPresent() || firstClosing > 0) {
+            throw totals.maybeSummary(nameless.orElse(firstClosing));
         }
     }
 
-    /** Whether a cell has words that the schema gives no meaning. */
-    boolean isRemark(String text) {
-        return isWords(text) && !drafting && !isLevel(text);
-    }
-
-    private static List<String> wordsOf(String label) {
-        return BETWEEN_WORDS.splitAsStream(label.toLowerCase(Locale.ROOT)).toList();
-    }
-
-    private static boolean isStatistic(String word) {
-        return STATISTICS.contains(word) || word.endsWith("summe");
-    }
-
-    private static boolean isWords(String text) {
+    static boolean isWords(String text) {
         return text.chars().anyMatch(Character::isLetter)
                 && !Decoders.isMissing(text, Column.Kind.NUMBER)
                 && !KindTally.isValue(text);
-    }
-
-    private boolean isLevel(String text) {
-        return levels.contains(text);
     }
 }

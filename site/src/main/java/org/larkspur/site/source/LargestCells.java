@@ -56,7 +56,7 @@ final class LargestCells {
                     terms++, next += step) {
                 boolean wasBelow = sum < cells[at];
                 sum += cells[next];
-                if (terms >= Totals.FEWEST_TERMS && Math.abs(sum - cells[at]) <= LastRows.ARITHMETIC * size) {
+                if (terms >= Totals.FEWEST_TERMS && Math.abs(sum - cells[at]) <= RunStatistics.ARITHMETIC * size) {
                     int from = Math.min(next, at + 1);
                     double[] sizes = Arrays.stream(cells, from, from + terms)
                             .map(Math::abs)

@@ -53,13 +53,13 @@ final class MissingMarks {
         return new FormatReader.Decoder() {
             @Override
             public double decode(String text) throws BadCell {
-                return include(text) ? Double.NaN : stored(decoder.decode(text), false);
+                return include(text) ? Double.NaN : stored(decoder.decode(text), Floats.Width.DOUBLE);
             }
 
             @Override
-            public double stored(double value, boolean narrow) throws BadCell {
+            public double stored(double value, Floats.Width width) throws BadCell {
                 for (Value mark : values) {
-                    if (narrow ? (float) mark.value == (float) value : mark.value == value) {
+                    if (width.round(mark.value) == width.round(value)) {
                         if (!mark.certain) {
                             throw new BadCell(
                                     "may have a mark of \"missing\" that can be read in two ways",

@@ -5,21 +5,23 @@ import java.io.Reader;
 import org.apache.commons.io.input.UnsynchronizedBufferedReader;
 
 /**
- * The text of a file of one column, in which an empty line is a missing cell. So CR CR LF is given as one line end, and the empty
- * lines at the file's end are left out, unless the owner counts them as missing cells.
+ * The text of a file of one column, in which an empty line is a missing cell. So CR CR LF is given as one line end. Empty
+ * lines at the file's end may be missing cells or nothing, and only its owner knows which.
  */
 final class OneColumnText extends Reader {
     private static final int NOTHING = -2;
 
     private final Reader text;
     private final boolean keepsLastLines;
-    private boolean sawEmptyLine;
+    private final boolean counted;
+    private boolean leftOutLines;
     private long lineEnds;
     private int held = NOTHING;
 
     OneColumnText(Reader text, Format format) {
         this.text = new UnsynchronizedBufferedReader(text);
         this.keepsLastLines = format.missing().contains("");
+        this.counted = format.rows() != null;
     }
 
     @Override
@@ -49,14 +51,18 @@ final class OneColumnText extends Reader {
         }
         lineEnds += returns;
         if (held < 0 && lineEnds > 1 && !keepsLastLines) {
-            if (sawEmptyLine) {
-                throw new ImportException(
-                        "it has one column, and the empty lines at its end may be missing cells, like those above. Delete them or, if they are, "
-                                + Format.advice("missing", "[\"\"]"));
-            }
+            leftOutLines = true;
             lineEnds = 1;
         }
-        sawEmptyLine |= lineEnds > 1;
+    }
+
+    /** @param line the one after the last that was read */
+    void requireClearEnd(long line) throws ImportException {
+        if (leftOutLines && !counted) {
+            throw new ImportException(
+                    "it has one column, so the empty lines from line %d on may be missing cells. Delete them or, if they are, %s"
+                            .formatted(line, Format.advice("missing", "[\"\"]")));
+        }
     }
 
     @Override

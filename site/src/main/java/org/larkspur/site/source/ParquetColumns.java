@@ -21,6 +21,7 @@ final class ParquetColumns implements Batches<ParquetColumns.Rows> {
     enum Cells {
         DOUBLES,
         WIDENED_FLOATS,
+        WIDENED_HALVES,
         TEXT
     }
 
@@ -118,9 +119,11 @@ final class ParquetColumns implements Batches<ParquetColumns.Rows> {
         for (int row = 0, at = rows.count * width + column; row < tile; row++, at += width) {
             try {
                 rows.cells[at] = switch (selected.cells) {
-                    case DOUBLES -> decoder.stored(values.getDouble(taken + row), false);
+                    case DOUBLES -> decoder.stored(values.getDouble(taken + row), Floats.Width.DOUBLE);
                     case WIDENED_FLOATS ->
-                        decoder.stored(Floats.asWritten((float) values.getDouble(taken + row)), true);
+                        decoder.stored(Floats.asWritten((float) values.getDouble(taken + row)), Floats.Width.SINGLE);
+                    case WIDENED_HALVES ->
+                        decoder.stored(Floats.halfAsWritten(values.getDouble(taken + row)), Floats.Width.HALF);
                     case TEXT -> decoder.decode(values.getString(taken + row).strip());
                 };
             } catch (BadCell e) {

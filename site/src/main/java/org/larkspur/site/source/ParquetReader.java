@@ -27,7 +27,7 @@ import org.larkspur.site.source.ParquetColumns.Selected;
 final class ParquetReader extends FormatReader {
     private static final Pattern INTEGER =
             Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\\(\\d+,0\\)");
-    private static final Pattern OTHER_NUMBER = Pattern.compile("DOUBLE|FLOAT|DECIMAL\\(\\d+,\\d+\\)|\"?NULL\"?");
+    private static final Pattern OTHER_NUMBER = Pattern.compile("DOUBLE|FLOAT(16)?|DECIMAL\\(\\d+,\\d+\\)|\"?NULL\"?");
     /** What pandas adds, unasked, to a frame that was shuffled or filtered. */
     private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__");
     /** As DuckDB spells bytes: in printable ASCII, and never with a quote. */
@@ -42,7 +42,12 @@ final class ParquetReader extends FormatReader {
     private record Stored(String reference, String type, boolean wideDecimal) {}
 
     /** @param digits 0 unless it is a decimal */
-    private record Declared(String name, int digits) {}
+    private record Declared(String name, int digits, String physicalType) {
+        /** DuckDB gives a float of 16 bits as one of 32. */
+        String typeReadAs(String type) {
+            return type.equals("FLOAT") && physicalType.equals("FIXED_LEN_BYTE_ARRAY") ? "FLOAT16" : type;
+        }
+    }
 
     private final Path file;
     private final Format format;
@@ -51,6 +56,7 @@ final class ParquetReader extends FormatReader {
     private final List<String> header = new ArrayList<>();
     private final Map<String, Stored> stored = new HashMap<>();
     private final Set<String> oddPeriods = new HashSet<>();
+    private final Set<String> durations = new HashSet<>();
 
     ParquetReader(Path file, Format format, ColumnNames names) throws IOException {
         this.file = file;
@@ -72,6 +78,11 @@ final class ParquetReader extends FormatReader {
     @Override
     Format format() {
         return format;
+    }
+
+    @Override
+    Set<String> durations() {
+        return durations;
     }
 
     @Override
@@ -108,7 +119,11 @@ final class ParquetReader extends FormatReader {
         return new Selected(
                 field,
                 "coalesce(" + number + ", 'NaN'::DOUBLE)",
-                column.type.equals("FLOAT") ? Cells.WIDENED_FLOATS : Cells.DOUBLES);
+                switch (column.type) {
+                    case "FLOAT" -> Cells.WIDENED_FLOATS;
+                    case "FLOAT16" -> Cells.WIDENED_HALVES;
+                    default -> Cells.DOUBLES;
+                });
     }
 
     /** Null unless it is whole. pandas stores keys as floats after a join, and those are exact only up to 2^53. */
@@ -192,7 +207,7 @@ final class ParquetReader extends FormatReader {
                             ? 0
                             : (int) Math.min(Background.CORES, Files.size(file) / BYTES_WORTH_A_THREAD),
                     (key, cells, from) -> {
-                        totals.add(cells, ++rows[0]);
+                        totals.add(cells, ++rows[0], false);
                         sink.accept(keyed ? key : RowSource.FIRST_ROW_NUMBER + rows[0] - 1, cells, from);
                     });
         } catch (SQLException | ParquetColumns.Unreadable e) {
@@ -233,7 +248,7 @@ final class ParquetReader extends FormatReader {
                                 name,
                                 new Stored(
                                         "#" + (at + 1),
-                                        description.getString("column_type"),
+                                        fields.get(at).typeReadAs(description.getString("column_type")),
                                         fields.get(at).digits > MOST_EXACT_DIGITS));
                         if (stored.get(name).type.equals("BIGINT")) {
                             frame.meaningOf(fields.get(at).name).ifPresent(meaning -> interpret(name, meaning));
@@ -254,6 +269,9 @@ final class ParquetReader extends FormatReader {
         if (meaning.expression() == null) {
             oddPeriods.add(name);
         } else {
+            if (meaning.isDuration()) {
+                durations.add(name);
+            }
             stored.put(
                     name,
                     new Stored(meaning.expression().replace("@", stored.get(name).reference), meaning.type(), false));
@@ -263,12 +281,12 @@ final class ParquetReader extends FormatReader {
     /** The file lists a tree of fields, depth first, whose root is the row. */
     private static List<Declared> outermostFields(Statement statement, String literal) throws SQLException {
         List<Declared> fields = new ArrayList<>();
-        try (ResultSet tree =
-                statement.executeQuery("SELECT name, precision, num_children FROM parquet_schema(" + literal + ")")) {
+        try (ResultSet tree = statement.executeQuery(
+                "SELECT name, precision, type, num_children FROM parquet_schema(" + literal + ")")) {
             tree.next();
             for (long nested = 0; tree.next(); nested += tree.getLong("num_children")) {
                 if (nested == 0) {
-                    fields.add(new Declared(tree.getString("name"), tree.getInt("precision")));
+                    fields.add(new Declared(tree.getString("name"), tree.getInt("precision"), tree.getString("type")));
                 } else {
                     nested--;
                 }

@@ -3,7 +3,6 @@ package org.larkspur.site.source;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Finds a part that has just the rows of another, or of several in a row, in whatever order and format. Without keys, nothing
@@ -11,34 +10,34 @@ import java.util.Map;
  */
 final class PartContents {
     private final List<Digest> parts = new ArrayList<>();
+    private final SharedRows shared = new SharedRows();
 
     /** The hashes of a part's rows are added, so that the digest of several parts is the sum of theirs. */
-    static final class Digest {
+    final class Digest {
         private final Path name;
-        private final long seed;
+
         private long rows;
         private long sum;
         private boolean varied;
 
-        private Digest(Path name, long seed) {
+        private Digest(Path name) {
             this.name = name;
-            this.seed = seed;
         }
 
         void add(double[] cells, int from, int width) {
-            long hash = seed;
+            long hash = 1;
             for (int at = from; at < from + width; at++) {
                 hash = mix(hash, Double.doubleToLongBits(cells[at]));
             }
             varied |= sum != rows * hash;
+            shared.add(name, hash);
             sum += hash;
             rows++;
         }
     }
 
-    /** @param partition belongs to the part's rows, even if the schema leaves it out */
-    Digest begin(Path name, Map<String, String> partition) {
-        parts.add(new Digest(name, partition.toString().chars().asLongStream().reduce(1, PartContents::mix)));
+    Digest begin(Path name) {
+        parts.add(new Digest(name));
         return parts.getLast();
     }
 
@@ -75,5 +74,6 @@ final class PartContents {
                 }
             }
         }
+        shared.requireNoCopy();
     }
 }

@@ -34,7 +34,8 @@ final class PartsReader extends FormatReader {
     PartsReader(Path folder, Format given, ColumnNames expected) throws IOException {
         this.format = given;
         ColumnNames names = expected;
-        for (Path file : DataFiles.partsIn(folder)) {
+        List<Path> files = DataFiles.partsIn(folder);
+        for (Path file : files) {
             Path name = folder.relativize(file);
             try {
                 if (DataFiles.isParquet(file) || !TextFile.isEmpty(file, given)) {
@@ -47,10 +48,18 @@ final class PartsReader extends FormatReader {
             } catch (ImportException e) {
                 throw e.in(name);
             }
+            if (parts.size() == 1 && mayHaveCopies()) {
+                PartNames.requireOwnNames(files.stream().map(folder::relativize).toList());
+            }
         }
         if (parts.isEmpty()) {
             throw new ImportException("it is empty");
         }
+    }
+
+    /** A copy would repeat keys, or exceed the stated number of rows. */
+    private boolean mayHaveCopies() {
+        return !hasKeys() && format.rows() == null;
     }
 
     private void add(Path name, FormatReader reader, ColumnNames names) throws ImportException {
@@ -109,6 +118,11 @@ final class PartsReader extends FormatReader {
     }
 
     @Override
+    Set<String> durations() {
+        return parts.getFirst().reader.durations();
+    }
+
+    @Override
     boolean isSeparatedByCommas() {
         return parts.stream().allMatch(part -> part.reader.isSeparatedByCommas());
     }
@@ -131,11 +145,12 @@ final class PartsReader extends FormatReader {
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         boolean keyed = hasKeys();
         long[] rows = {0};
-        boolean mayHaveCopies = !keyed && format.rows() == null && !Field.allObserve(fields);
+        boolean mayHaveCopies = mayHaveCopies() && !Field.allObserve(fields);
         PartContents contents = new PartContents();
         for (Part part : parts) {
-            PartContents.Digest digest = contents.begin(part.name, part.partition);
+            PartContents.Digest digest = contents.begin(part.name);
             try {
+                requireDurationsAlike(part, fields);
                 read(part, fields, (key, cells, from) -> {
                     if (mayHaveCopies) {
                         digest.add(cells, from, fields.size());
@@ -147,6 +162,16 @@ final class PartsReader extends FormatReader {
             }
         }
         contents.requireNoCopy();
+    }
+
+    private void requireDurationsAlike(Part part, List<Field> fields) throws ImportException {
+        for (Field field : fields) {
+            if (part.reader.durations().contains(field.name()) != durations().contains(field.name())) {
+                throw new ImportException(
+                        "column '%s' has durations in only one of it and %s, so its units may differ. Write all the parts alike"
+                                .formatted(field.name(), parts.getFirst().name));
+            }
+        }
     }
 
     private static void read(Part part, List<Field> fields, RowSource.Sink sink) throws IOException {

@@ -148,13 +148,16 @@ public final class SchemaDraft {
         return survey.format();
     }
 
-    private static void requireOneCurrency(Map<Path, SchemaFile> drafts, List<String> columns) throws ImportException {
+    private void requireOneCurrency(Map<Path, SchemaFile> drafts, List<String> columns) throws ImportException {
         Currencies currencies = new Currencies();
         for (Map.Entry<Path, SchemaFile> draft : drafts.entrySet()) {
             SourceFiles.requireSame(
                     currencies,
                     draft.getKey(),
-                    CurrencyNames.among(draft.getValue().format().units(), columns));
+                    CurrencyNames.among(
+                            draft.getValue().format().units(),
+                            readers.get(draft.getKey()).durations(),
+                            columns));
         }
     }
 
@@ -196,6 +199,9 @@ public final class SchemaDraft {
     private Column.Kind kindOf(Collection<KindTally> parts) {
         KindTally all = new KindTally();
         parts.forEach(all::addAll);
+        if (parts.stream().anyMatch(KindTally::holdsMonths)) {
+            return Column.Kind.DATE;
+        }
         boolean values =
                 all.holdsValues() || parts.stream().anyMatch(part -> part.cells() >= threshold && part.holdsValues());
         return values && !all.holdsGroups(threshold) ? all.usualValue() : Column.Kind.TEXT;

@@ -20,6 +20,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +88,7 @@ final class TextFile {
         if (Charset.forName(format.charset()).name().contains("UTF")) {
             return;
         }
+
         boolean beyondAscii = false;
         try (BOMInputStream bytes = bytesOf(file);
                 Reader text = new InputStreamReader(bytes, StandardCharsets.UTF_8.newDecoder())) {
@@ -97,6 +99,7 @@ final class TextFile {
                 }
             }
         } catch (CharacterCodingException _) {
+            requireOneEncoding(file, format);
             return;
         } catch (IOException e) {
             throw explained(e, format, 1);
@@ -105,6 +108,31 @@ final class TextFile {
             throw new ImportException(
                     "it is text in UTF-8, but its format, or that of the version before, says %s. To read it, %s"
                             .formatted(format.charset(), Format.advice("encoding", "\"UTF-8\"")));
+        }
+    }
+
+    /** Files that were joined may have Köln in the stated encoding, and further down in UTF-8, which would be read as KÃ¶ln. */
+    private static void requireOneEncoding(Path file, Format format) throws IOException {
+        Charset stated = Charset.forName(format.charset());
+        if (!stated.canEncode() || stated.newEncoder().maxBytesPerChar() > 1) {
+            return;
+        }
+        CharsetEncoder letters = stated.newEncoder();
+        long line = 1;
+        try (BOMInputStream bytes = bytesOf(file);
+                BufferedReader lines =
+                        new BufferedReader(new InputStreamReader(bytes, StandardCharsets.ISO_8859_1), BUFFER)) {
+            for (String raw = lines.readLine(); raw != null && !bytes.hasBOM(); raw = lines.readLine(), line++) {
+                String asUtf8 = new String(raw.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+                if (asUtf8.indexOf('\uFFFD') < 0
+                        && asUtf8.chars().anyMatch(next -> next > 0x7f && letters.canEncode((char) next))) {
+                    throw new ImportException(
+                            "line %d is text in UTF-8, but other lines are not. Save it in one encoding, and %s"
+                                    .formatted(line, Format.advice("encoding", "that one")));
+                }
+            }
+        } catch (IOException e) {
+            throw explained(e, format, line);
         }
     }
 

@@ -24,7 +24,8 @@ final class Totals {
     private final long[] lineOfLargest;
     private final long[] terms;
     private final SubtotalSearch subtotals;
-    private final LastRows lastRows;
+    private final SummaryRows summaries;
+    private final long[] gaps;
     private final boolean counted;
     private final String unit;
 
@@ -46,10 +47,12 @@ final class Totals {
         this.lineOfLargest = new long[fields.size()];
         this.terms = new long[fields.size()];
         this.subtotals = keyed || counted || numeric.length == 0 ? null : new SubtotalSearch(numeric, fields.size());
-        this.lastRows = subtotals == null ? null : new LastRows(numeric);
+        this.summaries = counted || numeric.length == 0 ? null : new SummaryRows(numeric);
+        this.gaps = new long[fields.size()];
     }
 
-    void add(double[] cells, long line) {
+    /** @param labelled whether the row has words that are new to their column */
+    void add(double[] cells, long line, boolean labelled) {
         for (int at : numeric) {
             int counts = counts(cells[at]);
             sums[at] += Double.longBitsToDouble(Double.doubleToRawLongBits(cells[at]) & -counts);
@@ -60,8 +63,31 @@ final class Totals {
         }
         if (subtotals != null) {
             subtotals.add(cells, line);
-            lastRows.add(cells, line);
         }
+        if (summaries != null) {
+            summaries.add(cells, line, labelled || firstGapsIn(cells) > 0);
+            for (int at = 0; at < gaps.length; at++) {
+                gaps[at] += Double.isNaN(cells[at]) ? 1 : 0;
+            }
+        }
+    }
+
+    /** How many cells a row lacks that all those above it have. */
+    int firstGapsIn(double[] cells) {
+        int first = 0;
+        for (int at = 0; at < gaps.length; at++) {
+            first += gaps[at] == 0 && Double.isNaN(cells[at]) ? 1 : 0;
+        }
+        return first;
+    }
+
+    /** Whether the other rows have so many gaps that some row might lack all its numbers, as these do. */
+    boolean gapsExplain(long emptyRows, long rows) {
+        double others = (double) (rows - emptyRows);
+        return IntStream.of(numeric)
+                        .mapToDouble(at -> (gaps[at] - emptyRows) / others)
+                        .reduce(others, (expected, share) -> expected * share)
+                > 0.01;
     }
 
     /** 1 unless the cell is zero or missing. A branch on that would be mispredicted. */
@@ -78,30 +104,18 @@ final class Totals {
         }
     }
 
-    /** Whether some cell is larger than all those above it. */
-    boolean isExceededBy(double[] cells) {
-        return IntStream.of(numeric).anyMatch(at -> Math.abs(cells[at]) > Math.abs(largest[at]));
-    }
-
-    /** The most terms that any of a line's cells is the sum of, being larger than each. */
-    long termsAddedIn(double[] cells) {
+    /** Whether some cell is over three times as large as the many above it. */
+    boolean isFarExceededBy(double[] cells) {
         return IntStream.of(numeric)
-                .filter(at -> Math.abs(cells[at]) > Math.abs(largest[at]) && isSum(cells[at], at))
-                .mapToLong(at -> terms[at])
-                .max()
-                .orElse(0);
+                .anyMatch(at -> terms[at] >= FEWEST_TERMS && Math.abs(cells[at]) > 3 * Math.abs(largest[at]));
     }
 
-    /** Whether every number of a line is the sum of its column. */
-    boolean agreeWith(double[] cells) {
-        return IntStream.of(numeric).allMatch(at -> Double.isNaN(cells[at]) || isSum(cells[at], at));
-    }
-
-    /** Each term may have been rounded to the digits that the total shows. */
-    private boolean isSum(double total, int at) {
-        double size = Math.abs(sums[at]);
-        double rounding = Math.min(ROUNDED_FOR_SHOW * size, LastRows.lastDigit(total) * Math.sqrt((double) terms[at]));
-        return Math.abs(total - sums[at]) <= rounding + LastRows.ARITHMETIC * size;
+    /** Whether every number of a line is the sum of its column, and one of them of at least so many smaller terms. */
+    boolean areIn(double[] cells, int fewestTerms) {
+        return IntStream.of(numeric)
+                        .allMatch(at -> Double.isNaN(cells[at]) || RunStatistics.isSum(cells[at], sums[at], terms[at]))
+                && IntStream.of(numeric)
+                        .anyMatch(at -> Math.abs(cells[at]) > Math.abs(largest[at]) && terms[at] >= fewestTerms);
     }
 
     /** Wherever it stands, and whatever it is called, a total is as large as the rest of its column together. */
@@ -124,7 +138,7 @@ final class Totals {
                 requireNoSubtotal(subtotals.firstLine(n), at);
             }
         }
-        OptionalLong summary = lastRows == null ? OptionalLong.empty() : lastRows.firstSummary();
+        OptionalLong summary = summaries == null ? OptionalLong.empty() : summaries.firstSummary();
         if (summary.isPresent()) {
             throw maybeSummary(summary.getAsLong());
         }

@@ -5,15 +5,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.larkspur.algebra.id.DatasetName;
 
 /**
  * A dataset before and after a publication.
  *
  * @param before empty for a new dataset
- * @param dropped the earlier rows whose keys are gone. Without keys, only a fall in the number of rows can be seen
+ * @param rows without keys, a row that changed counts as dropped and added
  */
-record DatasetChange(DatasetName dataset, Optional<SegmentedTable> before, SegmentedTable after, long dropped) {
+record DatasetChange(
+        DatasetName dataset, Optional<SegmentedTable> before, SegmentedTable after, Fingerprints.Changes rows) {
     static List<DatasetChange> between(
             Optional<Publication> last, Publication next, TableDirectory directory, TableRestorer restorer)
             throws IOException {
@@ -26,63 +28,83 @@ record DatasetChange(DatasetName dataset, Optional<SegmentedTable> before, Segme
                     part.dataset(),
                     before,
                     after,
-                    before.isEmpty() ? 0 : dropped(part.dataset(), before.get(), after, restorer)));
+                    before.isEmpty()
+                            ? new Fingerprints.Changes(0, after.rows(), 0)
+                            : new RowCounts(directory, restorer).between(before.get(), after, part.dataset())));
         }
         return changes;
-    }
-
-    private static long dropped(
-            DatasetName dataset, SegmentedTable before, SegmentedTable after, TableRestorer restorer)
-            throws IOException {
-        return before.hasKeys() && after.hasKeys()
-                ? Fingerprints.changes(
-                                restorer.fingerprintsOf(before.list().without(after.list()), dataset),
-                                restorer.fingerprintsOf(after.list().without(before.list()), dataset))
-                        .dropped()
-                : Math.max(0, before.rows() - after.rows());
     }
 
     boolean keepsItsTable() {
         return before.filter(old -> old.list().equals(after.list())).isPresent();
     }
 
-    boolean dropsOverATenth() {
-        return isOverATenth(dropped, rowsBefore());
+    /** What would vanish, if anything. */
+    Optional<String> loss() {
+        if (rows.dropped() == 0 && columns(this::losesValues).isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> facts = new ArrayList<>(List.of(counts()));
+        if (rows.dropped() > 0 && !before.orElseThrow().hasKeys()) {
+            facts.add("without a column 'key', a row that changed counts as dropped");
+        }
+        facts.addAll(columns(this::losesValues));
+        return Optional.of("'%s' (%s)".formatted(dataset, String.join("; ", facts)));
     }
 
     static boolean isOverATenth(long dropped, long rows) {
         return 10 * dropped > rows;
     }
 
-    /** Such as "2,000 rows before, 2,300 now: 100 dropped, 400 added". */
+    /** Such as "2,000 rows before, 2,300 now: 100 dropped, 400 added, 25 changed". */
     String counts() {
         String totals = String.format(Locale.ROOT, "%,d rows before, %,d now", rowsBefore(), after.rows());
-        return before.isEmpty() || keepsItsTable()
+        return keepsItsTable()
                 ? totals
                 : totals
                         + String.format(
                                 Locale.ROOT,
-                                ": %,d dropped, %,d added",
-                                dropped,
-                                after.rows() - rowsBefore() + dropped);
+                                ": %,d dropped, %,d added, %,d changed",
+                                rows.dropped(),
+                                rows.added(),
+                                rows.altered());
     }
 
     /** A line for each column that is gone, or has lost its value in a further tenth of the rows, which a fit may then skip. */
     List<String> lostColumns() {
-        List<String> lines = new ArrayList<>();
-        before.ifPresent(old -> old.schema().names().forEach(name -> {
-            if (!after.schema().names().contains(name)) {
-                lines.add("column '%s' is gone".formatted(name));
-            } else if (gaps(after, name) / (double) after.rows() > gaps(old, name) / (double) old.rows() + 0.1) {
-                lines.add(String.format(
-                        Locale.ROOT,
-                        "column '%s' is missing or infinite in %,d rows, and was in %,d",
-                        name,
-                        gaps(after, name),
-                        gaps(old, name)));
-            }
-        }));
-        return lines;
+        return columns((old, name) -> losesValues(old, name) || hasMoreGaps(old, name));
+    }
+
+    private List<String> columns(BiPredicate<SegmentedTable, String> wanted) {
+        return before.stream()
+                .flatMap(old -> old.schema().names().stream()
+                        .filter(name -> wanted.test(old, name))
+                        .map(name -> isGone(name)
+                                ? "column '%s' is gone".formatted(name)
+                                : String.format(
+                                        Locale.ROOT,
+                                        "column '%s' is missing or infinite in %,d rows, and was in %,d",
+                                        name,
+                                        gaps(after, name),
+                                        gaps(old, name))))
+                .toList();
+    }
+
+    private boolean isGone(String column) {
+        return !after.schema().names().contains(column);
+    }
+
+    /** New rows with gaps take no value away. */
+    private boolean losesValues(SegmentedTable old, String column) {
+        if (isGone(column)) {
+            return true;
+        }
+        long values = after.rows() - gaps(after, column);
+        return values < old.rows() - gaps(old, column) && (values == 0 || hasMoreGaps(old, column));
+    }
+
+    private boolean hasMoreGaps(SegmentedTable old, String column) {
+        return gaps(after, column) / (double) after.rows() > gaps(old, column) / (double) old.rows() + 0.1;
     }
 
     private static long gaps(SegmentedTable table, String column) {

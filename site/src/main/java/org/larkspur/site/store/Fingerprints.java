@@ -133,6 +133,15 @@ public final class Fingerprints implements AutoCloseable {
         }
     }
 
+    /** Writes each row's hash to one of the buckets, and equal hashes to the same. */
+    static void shareOut(List<Path> files, DataOutputStream[] buckets) throws IOException {
+        try (Fingerprints rows = new Fingerprints(files)) {
+            for (; !rows.ended; rows.advance()) {
+                buckets[Math.floorMod(rows.hash, buckets.length)].writeLong(rows.hash);
+            }
+        }
+    }
+
     /** Writes the fingerprints that the table would have with only these columns, and with levels in place of their codes. */
     static void writeFor(RowSource table, List<String> names, Path target) throws IOException {
         Schema schema = table.schema();

@@ -2,23 +2,30 @@ package org.larkspur.site.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 
 /** @param summary for the owner: a line for each dataset, with its rows before and after, and the files that were not read */
 public record Published(DataVersion version, String summary) {
+    /** @param read how many rows the folder has for each of its datasets */
     static Published of(
             DataVersion version,
             List<DatasetChange> changes,
-            Set<DatasetName> delivered,
+            Map<DatasetName, Long> read,
             List<String> strays,
             boolean appended) {
         List<String> lines = new ArrayList<>();
         for (DatasetChange change : changes) {
+            String line = "%s: %s (%s)"
+                    .formatted(outcomeOf(change, read.keySet(), appended), change.dataset(), change.counts());
             lines.add(
-                    "%s: %s (%s)".formatted(outcomeOf(change, delivered, appended), change.dataset(), change.counts()));
-            change.lostColumns().forEach(line -> lines.add("  Warning: " + line));
+                    read.containsKey(change.dataset())
+                            ? line + String.format(Locale.ROOT, ", %,d rows read", read.get(change.dataset()))
+                            : line);
+            change.lostColumns().forEach(loss -> lines.add("  Warning: " + loss));
         }
         if (!strays.isEmpty()) {
             lines.add("Not read: " + String.join(", ", strays));
@@ -31,6 +38,8 @@ public record Published(DataVersion version, String summary) {
             return "Not in the folder, and served as before";
         } else if (change.before().isEmpty()) {
             return "Added";
+        } else if (appended && change.keepsItsTable() && !change.after().hasKeys()) {
+            return "Not appended, since these very rows were added before";
         } else if (appended) {
             return change.keepsItsTable() ? "Not appended, since it has these very rows already" : "Appended to";
         }

@@ -14,8 +14,13 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
     /** A version that may be served as soon as the list of versions names it. */
     record Ready(Publication publication, List<DatasetChange> changes) {}
 
+    /** Refuses changes that lose more than the owner allows. */
+    interface LossCheck {
+        void check(List<DatasetChange> changes) throws IOException;
+    }
+
     /** Datasets that were not delivered carry over. */
-    Ready prepare(Versions versions, List<Part> delivered, DroppedRows drops) throws IOException {
+    Ready prepare(Versions versions, List<Part> delivered, LossCheck drops) throws IOException {
         Optional<Publication> last = versions.publications().stream().reduce((_, newer) -> newer);
         Map<DatasetName, Part> parts = new HashMap<>();
         last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));

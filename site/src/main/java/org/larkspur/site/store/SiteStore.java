@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -233,7 +234,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, (importer, _) -> importer.next(folder), drops, false);
+        return publishFolder(folder, drops, Optional.empty());
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
@@ -242,29 +243,33 @@ public final class SiteStore implements AutoCloseable {
     }
 
     public Published append(Path folder, RepeatedRows repeats) throws IOException {
-        return publishFolder(
-                folder,
-                (_, appended) -> appender.append(folder, versions.publications().getLast(), repeats, appended),
-                DroppedRows.REFUSE,
-                true);
+        return publishFolder(folder, DroppedRows.REFUSE, Optional.of(repeats));
     }
 
-    private Published publishFolder(Path folder, Delivery delivery, DroppedRows drops, boolean append)
-            throws IOException {
+    /** @param append empty if the files replace their datasets */
+    private Published publishFolder(Path folder, DroppedRows drops, Optional<RepeatedRows> append) throws IOException {
         SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
             Publication served = versions.publications().getLast();
-            Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
+            Map<DatasetName, Path> sources = SourceFiles.in(folder);
+            Set<DatasetName> delivered = sources.keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
             for (Part part : served.parts()) {
                 restorer.mendSchema(part);
             }
             archive.requireSchemas(served, delivered, folder);
-            List<DatasetChange> changes =
-                    publish((reader, appended) -> stamps.requireUnchanged(delivery.to(reader, appended)), drops);
-            return Published.of(current().version(), changes, delivered, strays, append);
+            Map<DatasetName, Long> read = new HashMap<>();
+            Delivery delivery = (reader, appended) -> {
+                List<Part> parts = stamps.requireUnchanged(
+                        append.isPresent() ? appender.read(folder, served) : reader.next(folder));
+                parts.forEach(part ->
+                        read.put(part.dataset(), directory.table(part.table()).rows()));
+                return append.isPresent() ? appender.append(sources, parts, served, append.get(), appended) : parts;
+            };
+            List<DatasetChange> changes = publish(delivery, found -> drops.check(found, folder));
+            return Published.of(current().version(), changes, read, strays, append.isPresent());
         } finally {
             disks.unlock();
         }
@@ -273,7 +278,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish((importer, _) -> importer.fromMemory(datasets), DroppedRows.ALLOW);
+            publish((importer, _) -> importer.fromMemory(datasets), _ -> {});
             return current().version();
         } finally {
             disks.unlock();
@@ -352,12 +357,10 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(
-                (_, appended) -> earlier.requireMostRowsKept(delivery.to(importer, appended), directory),
-                DroppedRows.ALLOW);
+        publish((_, appended) -> earlier.requireMostRowsKept(delivery.to(importer, appended), directory), _ -> {});
     }
 
-    private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {
+    private List<DatasetChange> publish(Delivery delivery, Publisher.LossCheck drops) throws IOException {
         disks.lock();
         try {
             if (closed) {

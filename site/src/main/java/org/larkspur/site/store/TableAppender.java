@@ -10,7 +10,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
@@ -30,8 +32,8 @@ record TableAppender(
         Secret keySecret) {
     private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
 
-    /** @return for each dataset in the folder, its table with the folder's rows */
-    List<Part> append(Path folder, Publication served, RepeatedRows repeats, AppendedFiles earlier) throws IOException {
+    /** @return for each dataset in the folder, a table of the folder's rows */
+    List<Part> read(Path folder, Publication served) throws IOException {
         Map<DatasetName, Path> files = SourceFiles.in(folder);
         for (Map.Entry<DatasetName, Path> file : files.entrySet()) {
             if (served.part(file.getKey()).isEmpty()) {
@@ -46,26 +48,39 @@ record TableAppender(
                         .in(file.getValue());
             }
         }
+        return importer.first(folder);
+    }
+
+    /** @return for each of the tables that were read, its dataset's table with those rows */
+    List<Part> append(
+            Map<DatasetName, Path> files,
+            List<Part> read,
+            Publication served,
+            RepeatedRows repeats,
+            AppendedFiles earlier)
+            throws IOException {
         List<Addition> additions = new ArrayList<>();
-        for (Part added : importer.first(folder)) {
+        for (Part added : read) {
             try {
                 additions.add(checked(served.part(added.dataset()).orElseThrow(), added));
             } catch (ImportException e) {
                 throw e.in(files.get(added.dataset()));
             }
         }
+        Set<DatasetName> repeated = new TreeSet<>();
+        Set<DatasetName> fresh = new TreeSet<>();
+        for (Addition addition : additions) {
+            DatasetName dataset = addition.served().dataset();
+            if (!addition.old().hasKeys() && (earlier.note(addition.added(), files.get(dataset)) || addition.seen())) {
+                repeated.add(dataset);
+            } else if (!addition.seen()) {
+                fresh.add(dataset);
+            }
+        }
+        Set<DatasetName> growing = repeats.toAppend(repeated, fresh, files);
         List<Part> parts = new ArrayList<>();
         for (Addition addition : additions) {
-            boolean keyed = addition.old().hasKeys();
-            DatasetName dataset = addition.served().dataset();
-            boolean repeated = !keyed && (earlier.note(addition.added(), files.get(dataset)) || addition.seen());
-            if (repeated && repeats == RepeatedRows.REFUSE) {
-                throw new ImportException(
-                                "these very rows were added to '%s' before, and without a column 'key' nothing tells whether they are new. Nothing of the folder was appended now. If you are repeating that append, it has succeeded for this file: take it out, and append the folder's other files, if any. If they are new rows with the same values, or were taken back since, append the folder again with %s"
-                                        .formatted(dataset, RepeatedRows.FLAG))
-                        .in(files.get(dataset));
-            }
-            parts.add(addition.seen() && keyed ? addition.served() : append(addition));
+            parts.add(growing.contains(addition.served().dataset()) ? append(addition) : addition.served());
         }
         return parts;
     }
@@ -145,14 +160,15 @@ record TableAppender(
     }
 
     private static Map<String, String> currenciesOf(Part served, Part added) throws ImportException {
-        Map<String, String> currencies = new HashMap<>(served.currencies());
-        for (Map.Entry<String, String> column : added.currencies().entrySet()) {
-            String before = currencies.putIfAbsent(column.getKey(), column.getValue());
-            if (before != null && !before.equals(column.getValue())) {
-                throw new ImportException("column '%s' is in %s, but in %s in the rows that are served"
-                        .formatted(column.getKey(), column.getValue(), before));
-            }
+        Currencies units = new Currencies();
+        Optional<String> conflict = units.conflictWith("the site", served.currencies())
+                .or(() -> units.conflictWith("the new rows", added.currencies()));
+        if (conflict.isPresent()) {
+            throw new ImportException(
+                    "%s. Convert the new rows or, to change or name the unit, %s".formatted(conflict.get(), WHOLE));
         }
+        Map<String, String> currencies = new HashMap<>(served.currencies());
+        currencies.putAll(added.currencies());
         return currencies;
     }
 

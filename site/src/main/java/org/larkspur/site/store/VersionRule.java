@@ -129,16 +129,14 @@ final class VersionRule {
                 now.names().stream().filter(was.names()::contains).toList();
         for (List<String> common : new LinkedHashSet<>(List.of(unchanged, namedAlike))) {
             if (!common.isEmpty()) {
-                compare(narrowed(old, common), narrowed(fresh, common), fresh, " of the columns that both have");
+                RowCounts rows = new RowCounts(directory, restorer);
+                compare(
+                        rows.narrowed(old, common),
+                        rows.narrowed(fresh, common),
+                        fresh,
+                        " of the columns that both have");
             }
         }
-    }
-
-    /** The file goes with the other drafts, once the publication is over. */
-    private List<Path> narrowed(SegmentedTable table, List<String> columns) throws IOException {
-        Path file = Files.createTempFile(directory.draftFolder(), "common", ".rows");
-        Fingerprints.writeFor(new StoredRows(table.files()), columns, file);
-        return List.of(file);
     }
 
     private void requireEnough(long rows, String where) throws FewChanges {

@@ -158,7 +158,7 @@ class EachRowOnceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"loss\n1\n2\n\n", "loss\r\r\n1\r\r\n2\r\r\n", "loss\n1\nloss\n2", "loss\r1\r2\r\r"})
+    @ValueSource(strings = {"loss\n1\n2\n(2 rows)\n\n", "loss\r\r\n1\r\r\n2\r\r\n", "loss\n1\nloss\n2", "loss\r1\r2\r"})
     void oneColumnHasTheRowsThatTwoWouldHave(String text) throws IOException {
         write(folder.resolve("loans.csv"), text);
         assertThat(Export.in(folder).column(0)).containsExactly(1.0, 2.0);
@@ -172,6 +172,67 @@ class EachRowOnceTest {
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("\"missing\"");
         write(folder.resolve("loans.format.json"), "{\"missing\": [\"\"]}");
         assertThat(Export.in(folder).column(0)).containsExactly(1.0, Double.NaN, 2.0, Double.NaN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"loss\n1\n2\n\n", "loss\r1\r2\r\r"})
+    void onlyItsOwnerKnowsWhetherAPartOfOneColumnEndsWithAMissingCell(String text) throws IOException {
+        write(folder.resolve("loans/part-1.csv"), text);
+        write(folder.resolve("loans/part-2.csv"), "loss\n3\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("part-1.csv", "line 4", "\"missing\"");
+        write(folder.resolve("loans.format.json"), "{\"missing\": [\"\"]}");
+        assertThat(Export.in(folder).column(0)).containsExactly(1.0, 2.0, Double.NaN, 3.0);
+        write(folder.resolve("loans.format.json"), "{\"rows\": 3}");
+        assertThat(Export.in(folder).column(0)).containsExactly(1.0, 2.0, 3.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%d.1", "loan%d"})
+    void rowNamesMayHaveAnyForm(String name) throws IOException {
+        write(folder.resolve("loans.csv"), lines("amount,recovery", 60, i -> name.formatted(i) + ",7.5,"));
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("\"row_names\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"secured_2024, unsecured_2024", "east_2024, north_east_2024", "north, northwest"})
+    void partsWithOtherRowsMayHaveNamesThatAreAlike(String one, String other) throws IOException {
+        write(folder.resolve("loans.schema.json"), "{}");
+        part(one + ".csv", 0, 200);
+        part(other + ".csv", 200, 400);
+        assertThat(Export.in(folder).rows()).hasSize(400);
+    }
+
+    @Test
+    void aKeyOrTheNumberOfRowsSettlesWhetherALongerNameIsACopys() throws IOException {
+        part("part-1.csv", 0, 20);
+        part("part-1 (late).csv", 20, 40);
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("part-1 (late).csv", "\"rows\"");
+        write(folder.resolve("loans.format.json"), "{\"rows\": 40}");
+        assertThat(Export.in(folder).rows()).hasSize(40);
+        write(folder.resolve("loans.format.json"), "{}");
+        write(folder.resolve("loans/part-1.csv"), "key,a\n1,1\n");
+        write(folder.resolve("loans/part-1 (late).csv"), "key,a\n2,1\n");
+        assertThat(Export.in(folder).rows()).hasSize(2);
+    }
+
+    @Test
+    void aCopyThatWasEditedIsKnownUnderAnyName() throws IOException {
+        part("part-1.csv", 0, 200);
+        part("part-2.csv", 300, 500);
+        part("part-3.csv", 30, 220);
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("part-1.csv and part-3.csv", "\"rows\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 100, 1000, 3000})
+    void partsOfFewDifferentRowsShareThemByChance(int different) throws IOException {
+        Random random = new Random(different);
+        for (int rows : List.of(20, 60, 200, 201, 3000)) {
+            write(
+                    folder.resolve("loans/part-" + rows + ".csv"),
+                    lines("score,bad", rows, _ -> 5000 + random.nextInt(different) + ",0"));
+        }
+        assertThat(Export.in(folder).rows()).hasSize(3481);
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.larkspur.site.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.source.Export.parquet;
+import static org.larkspur.site.source.Export.write;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import java.io.ByteArrayInputStream;
@@ -78,6 +79,22 @@ class RecordedByTheFormatTest {
                 .hasSize(150_000)
                 .allMatch(row ->
                         row.getKey() == 100 + 2 * row.getValue().getFirst().longValue());
+    }
+
+    /** By pyarrow: a frame with RangeIndex(1000, 1400, name="key"), without its first 100 rows. */
+    @Test
+    void aRangeThatIsLongerThanItsFileIsNoKey() throws IOException {
+        assertThat(SourceFiles.open(Path.of("src/test/resources/parquet/pandas-sliced.parquet"), SchemaFile.NONE)
+                        .hasKeys())
+                .isFalse();
+    }
+
+    /** By pyarrow. The nearest such float to 9999 is 10000. */
+    @Test
+    void aFloatOf16BitsIsWhatWasWritten() throws IOException {
+        Files.copy(Path.of("src/test/resources/parquet/pandas-halves.parquet"), folder.resolve("loans.parquet"));
+        write(folder.resolve("loans.format.json"), "{\"missing\": [\"9999\"]}");
+        assertThat(Export.in(folder).column(0)).containsExactly(0.8, -12.34, 6e-8, 65504.0, Double.NaN, Double.NaN);
     }
 
     @Test

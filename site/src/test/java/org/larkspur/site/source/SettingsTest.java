@@ -7,7 +7,10 @@ import static org.larkspur.site.source.Export.parquet;
 import static org.larkspur.site.source.Export.write;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.catalog.Currencies;
 
 /** A setting applies or is an error, and only a setting speaks for another column. */
 class SettingsTest {
@@ -140,5 +144,46 @@ class SettingsTest {
 
     private void format(String settings) throws IOException {
         write(folder.resolve("loans.format.json"), "{" + settings + "}");
+    }
+
+    @Test
+    void aFileHasOneEncoding() throws IOException {
+        write(folder.resolve("loans.format.json"), "{\"encoding\": \"windows-1252\"}");
+        Path file = Files.writeString(
+                folder.resolve("loans.csv"), "key,town\n1,Köln\n2,CAFÉ’S\n", Charset.forName("windows-1252"));
+        assertThat(Export.drafted(folder).rows()).hasSize(2);
+        Files.writeString(file, "3,Köln\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> Export.drafted(folder)).hasMessageContainingAll("line 4", "\"encoding\"");
+    }
+
+    @Test
+    void monthsWithAPointAreNoNumbers() throws IOException {
+        write(folder.resolve("loans.csv"), "key,opened\n1,01.2024\n2,11.2023\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("'opened'", "months");
+        assertThat(Export.drafted(folder).column(0)).containsExactly(19723.0, 19662.0);
+    }
+
+    @Test
+    void theTextNaInParquetIsMissingOnlyOnTheOwnersWord() throws Exception {
+        Export.parquet(
+                folder.resolve("loans.parquet"),
+                "SELECT range AS key, ['EU', 'NA'][range + 1] region FROM range(2)",
+                "");
+        write(
+                folder.resolve("loans.schema.json"),
+                "{\"columns\": [{\"name\": \"region\", \"kind\": \"text\", \"levels\": [\"EU\"]}]}");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("row 2", "\"missing\"");
+        write(folder.resolve("loans.format.json"), "{\"missing\": [\"NA\"]}");
+        assertThat(Export.in(folder).column(0)).containsExactly(1.0, Double.NaN);
+    }
+
+    @Test
+    void aLendersDaysAreNotPooledWithAnothersTicks() {
+        Currencies units = new Currencies();
+        assertThat(units.conflictWith("north", Map.of())).isEmpty();
+        assertThat(units.conflictWith("south", Map.of("delay", Currencies.DURATION)))
+                .get()
+                .asString()
+                .contains("'delay'", "north", "south");
     }
 }

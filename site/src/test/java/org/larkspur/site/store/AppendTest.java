@@ -42,7 +42,8 @@ class AppendTest {
                 open(book(LongStream.concat(LongStream.range(0, 9000), LongStream.range(20_000, 21_000))))) {
             Pin running = store.pinCurrent();
             assertThat(store.append(book(LongStream.range(21_000, 26_000))).summary())
-                    .isEqualTo("Appended to: loans (10,000 rows before, 15,000 now: 0 dropped, 5,000 added)");
+                    .isEqualTo(
+                            "Appended to: loans (10,000 rows before, 15,000 now: 0 dropped, 5,000 added, 0 changed), 5,000 rows read");
             store.append(book(LongStream.range(0, 1500).map(i -> 10_499 - i)));
             DataVersion grown = store.append(book(LongStream.range(-60, 0))).version();
 
@@ -172,11 +173,43 @@ class AppendTest {
     }
 
     @Test
+    void aFolderWithOneRepeatedFileIsAppendedWithoutItOnTheOwnersWord() throws IOException {
+        try (SiteStore store = open(withLabels(csv("a,b", 0, 100, "1,%d"), 100))) {
+            Path month = csv("a,b", 100, 160, "1,%d");
+            store.append(month);
+            assertRefused(store, withLabels(month, 60), "not even the new rows of 'labels'");
+            for (int run = 0; run < 2; run++) {
+                assertThat(store.append(month, RepeatedRows.SKIP).summary())
+                        .contains("added before: loans (160 rows before, 160 now), 60 rows read");
+                assertThat(store.current().tables().values())
+                        .extracting(Table::rows)
+                        .containsExactly(160L, 160L);
+            }
+        }
+    }
+
+    /** Ticks were stored as plain numbers, without a unit. */
+    @Test
+    void daysAreNotAddedToTicksNorTicksToDays() throws IOException {
+        Path durations = Files.createDirectory(disks.root().resolve("durations"));
+        Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), durations.resolve("loans.parquet"));
+        Path ticks = csv("key,delay", 0, 100, "%d,86400000000000");
+        try (SiteStore store = open(ticks)) {
+            assertRefused(store, durations, "column 'delay' is in elapsed days at the new rows");
+            store.publishAndReport(durations, DroppedRows.ALLOW);
+            assertRefused(store, ticks, "column 'delay' is in elapsed days at the site");
+            Path days = csv("key,delay", 0, 100, "%d,1");
+            Files.writeString(days.resolve("loans.format.json"), "{\"units\": {\"delay\": \"elapsed days\"}}");
+            assertThat(store.append(days).summary()).contains("100 added");
+        }
+    }
+
+    @Test
     void aRepeatedAppendIsKnownAfterAnErasureHasMovedItsRows() throws IOException {
         Path first = csv("a,b", 0, 100, "1,%d");
         try (SiteStore store = open(first)) {
             store.append(csv("a,b", 100, 160, "1,%d"));
-            store.publish(csv("a,b", 1, 220, "1,%d"));
+            store.publishAndReport(csv("a,b", 1, 220, "1,%d"), DroppedRows.ALLOW);
         }
         try (SiteStore store = open(first)) {
             assertRefused(store, csv("b,a", 100, 160, "%d,1"), "these very rows were added to 'loans' before");

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,18 +21,21 @@ class DroppedRowsTest {
     @TempDir
     Path root;
 
-    /** The month's new rows alone, other keys, a longer file that lacks the oldest rows, and a file without keys. */
+    /** The month's new rows alone, other keys, a longer file that lacks the oldest rows or just one, and files without keys. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             key | 1000 | 1060 | 1,000 rows before, 60 now: 1,000 dropped, 60 added
             key | 1000 | 2000 | 1,000 rows before, 1,000 now: 1,000 dropped, 1,000 added
             key | 101  | 1500 | 1,000 rows before, 1,399 now: 101 dropped, 500 added
+            key | 1    | 1100 | 1,000 rows before, 1,099 now: 1 dropped, 100 added
             n   | 0    | 899  | 1,000 rows before, 899 now: 101 dropped, 0 added
+            n   | 1    | 1100 | 1,000 rows before, 1,099 now: 1 dropped, 100 added
+            n   | 1000 | 2000 | 1,000 rows before, 1,000 now: 1,000 dropped, 1,000 added
             """)
-    void droppingOverATenthNeedsTheFlag(String first, int from, int to, String counts) throws IOException {
+    void droppingRowsNeedsTheFlag(String first, int from, int to, String counts) throws IOException {
         try (SiteStore store = open(loans(first + ",a", 0, 1000, "1"))) {
             Snapshot before = store.current();
-            Path next = loans(first + ",a", from, to, "2");
+            Path next = loans(first + ",a", from, to, "1");
             List<Path> files = new Disks(root).files(root);
 
             assertThatThrownBy(() -> store.publish(next))
@@ -40,19 +44,40 @@ class DroppedRowsTest {
             assertThat(new Disks(root).files(root)).isEqualTo(files);
 
             assertThat(store.publishAndReport(next, DroppedRows.ALLOW).summary())
-                    .isEqualTo("Replaced: loans (" + counts + ")");
+                    .isEqualTo(String.format(
+                            Locale.ROOT, "Replaced: loans (%s, 0 changed), %,d rows read", counts, to - from));
         }
     }
 
     @Test
-    void aTenthMayGoAndLostColumnsAreNamed() throws IOException {
+    void aColumnThatIsGoneOrBlankNeedsTheFlag() throws IOException {
         try (SiteStore store = open(loans("key,a,b,c", 0, 1000, "1,1,1"))) {
-            assertThat(store.publishAndReport(loans("key,a,b", 100, 1000, "2,"), DroppedRows.REFUSE)
+            assertThatThrownBy(() -> store.publish(loans("key,a,b", 0, 1000, "2,1")))
+                    .hasMessageContainingAll("column 'c' is gone", DroppedRows.FLAG);
+            assertThatThrownBy(() -> store.publish(loans("key,a,b,c", 0, 1000, "2,,1")))
+                    .hasMessageContainingAll("column 'b' is missing", DroppedRows.FLAG);
+            assertThat(store.publishAndReport(loans("key,a,b", 100, 1000, "2,"), DroppedRows.ALLOW)
                             .summary())
                     .isEqualTo("""
-                            Replaced: loans (1,000 rows before, 900 now: 100 dropped, 0 added)
+                            Replaced: loans (1,000 rows before, 900 now: 100 dropped, 0 added, 900 changed), 900 rows read
                               Warning: column 'b' is missing or infinite in 900 rows, and was in 0
                               Warning: column 'c' is gone""");
+        }
+    }
+
+    @Test
+    void aNewColumnNewKeysAndNewRowsWithGapsDropNothing() throws IOException {
+        try (SiteStore store = open(loans("n,a", 100, 1000, "1"))) {
+            assertThat(store.publishAndReport(loans("n,a,b", 0, 1000, "1,2"), DroppedRows.REFUSE)
+                            .summary())
+                    .contains("0 dropped, 100 added, 0 changed");
+            Path file = loans("n,a,b", 0, 1000, "1,2").resolve("loans.csv");
+            Files.writeString(file, "key," + Files.readString(file).replaceAll("\n(\\d+)", "\n$1,$1"));
+            assertThat(store.publishAndReport(file.getParent(), DroppedRows.REFUSE)
+                            .summary())
+                    .contains("0 dropped, 0 added");
+            assertThat(store.append(loans("key,n,a,b", 1000, 2000, "1,1,")).summary())
+                    .contains("1,000 added", "Warning: column 'b'");
         }
     }
 

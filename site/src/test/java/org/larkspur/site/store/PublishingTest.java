@@ -212,7 +212,7 @@ class PublishingTest {
             Files.delete(first.resolve("loans.schema.json"));
             for (String rows : List.of("a\n" + "2\n".repeat(60), "id,a\n" + "7,3\n".repeat(60))) {
                 Files.writeString(first.resolve("loans.csv"), rows);
-                store.publish(first);
+                store.publishAndReport(first, DroppedRows.ALLOW);
                 assertThat(store.current()
                                 .tables()
                                 .get(LOANS)
@@ -236,9 +236,9 @@ class PublishingTest {
             assertThat(store.publishAndReport(next, DroppedRows.REFUSE).summary())
                     .isEqualTo("""
                     Not in the folder, and served as before: ages (100 rows before, 100 now)
-                    The same rows as before: labels (100 rows before, 100 now)
-                    Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)
-                    Added: margins (0 rows before, 100 now)
+                    The same rows as before: labels (100 rows before, 100 now), 100 rows read
+                    Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read
+                    Added: margins (0 rows before, 100 now: 0 dropped, 100 added, 0 changed), 100 rows read
                     Not read: notes.txt""");
         }
     }

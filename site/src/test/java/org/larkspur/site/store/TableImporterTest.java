@@ -22,7 +22,7 @@ class TableImporterTest {
             assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(1.5);
         }
         try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
-            store.publish(parts("next", "1.234;7"));
+            store.publishAndReport(parts("next", "1.234;7"), DroppedRows.ALLOW);
             assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(1234);
         }
     }
@@ -35,7 +35,7 @@ class TableImporterTest {
         Path list = disks.marks().resolve("publications.json");
         try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
             Files.delete(list);
-            store.publish(parts("next", "-999;7"));
+            store.publishAndReport(parts("next", "-999;7"), DroppedRows.ALLOW);
             assertThat(Disks.firstCell(store.current(), "loans")).isNaN();
 
             Files.delete(list);
@@ -56,7 +56,7 @@ class TableImporterTest {
             Files.write(list, old);
         }
         try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
-            store.publish(parts("next", "-999;7"));
+            store.publishAndReport(parts("next", "-999;7"), DroppedRows.ALLOW);
             assertThat(Disks.firstCell(store.current(), "loans")).isNaN();
         }
     }
@@ -68,7 +68,7 @@ class TableImporterTest {
         Files.writeString(first.resolve("loans.csv"), "a,b\n" + "\"12.500,25\",7\n".repeat(80));
         Files.writeString(next.resolve("loans.csv"), "a,b\n" + "12.500,7\n".repeat(80));
         try (SiteStore store = SiteStore.open(new Disks(root).settings(Duration.ZERO), first)) {
-            store.publish(next);
+            store.publishAndReport(next, DroppedRows.ALLOW);
             assertThat(Disks.firstCell(store.current(), "loans")).isEqualTo(12_500);
         }
     }
