@@ -1,16 +1,20 @@
 # I4: a copy among the parts was counted twice
 
-**Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
+**Found by.** An independent model-run test of the import, and a second one of the first fix.
 
-**How it showed.** `Copy of part-1.csv` gave 800 rows for 600, and the parts' concatenation 1,200.
+**How it showed.** `Copy of part-1.csv` gave 800 rows for 600, and the parts' concatenation 1,200. After the first fix, `unsecured_2024.csv` was refused beside `secured_2024.csv`, even with keys, and an edited copy named `part-3.csv` was still read.
 
-**Cause.** A copy was known only by a name that began with its original's.
+**Cause.** Copies were known by their names. The first fix added names, and compared contents only for equality.
 
-**Fix.** `PartContents` adds up a hash of each part's decoded rows, and refuses a keyless part that equals another or several neighbours together. The new setting `rows` settles it.
-`PartNames` also refuses words before a numbered part's name, a link to another part, and, without a schema, an unnumbered file among numbered ones. `CommitMarkers` reads Databricks' record of replaced and uncommitted parts.
+**Fix.** In a folder without keys or a stated `rows`, `PartContents` refuses a part that equals another or several neighbours together, and `SharedRows` one that has over half its rows in another.
+The rules on words before a name, and on a file without a number, are gone. `PartNames` refuses a link to another part, and `CommitMarkers` reads Databricks' record of replaced and uncommitted parts.
 
-**Test.** `EachRowOnceTest`: `aCopyAmongThePartsIsNamed`, `aLinkToAPartitionIsNoOtherPartition`, `onlyCommittedPartsAreRead`. The markers in that test are written by the test, not by Databricks.
+One rule on names stays, and a key or `rows` now lifts it: another part's name with something after it. `part-1 (1).csv` may be a second export with every balance changed, which no comparison of rows can show.
 
-**Cost.** Tiny keyless parts that are equal by chance need `rows`. A copy that was edited and has a part's kind of name is still read, and so is one in another partition.
+**Test.** `EachRowOnceTest`: `aCopyAmongThePartsIsNamed`, `aCopyThatWasEditedIsKnownUnderAnyName`, `partsWithOtherRowsMayHaveNamesThatAreAlike`, `partsOfFewDifferentRowsShareThemByChance`, `onlyCommittedPartsAreRead`.
+The markers in that test are written by the test, not by Databricks.
 
-**Tried, or turned down.** Refusing all equal parts stopped `TableImporterTest`, whose parts repeat one row. Such a part shows by itself that borrowers share rows, so it is exempt. Counting the rows that parts share would refuse any table of a few flags.
+**Cost.** Keyless monthly snapshots of the same unchanged loans need `rows`, unless their month is a column. So do tiny parts that are equal by chance. A copy under a part's name, with most of its rows changed, is still read: nothing tells it from new loans.
+
+**Tried, or turned down.** Refusing all equal parts stopped `TableImporterTest`, whose parts repeat one row. Counting all shared rows would refuse any table of a few flags.
+So only rows that come once in each part count, and they must be four times as many as the repeats within a part would predict.

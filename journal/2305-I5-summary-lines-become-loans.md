@@ -1,19 +1,24 @@
 # I5: summary lines became loans, and a loan was dropped as a total
 
-**Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
+**Found by.** An independent model-run test of the import, and a second one of the first fix ([2801](2801-seven-finds-against-the-import-and-the-library.md)).
 
-**How it showed.** `Average` above `Total` gave 2,001 rows for 2,000. A last loan that began with the level `Lump sum` was dropped. Unlabelled subtotals among round amounts were rows (L16).
+**How it showed.** `Average` above `Total` gave 2,001 rows for 2,000. A last loan that began with the level `Lump sum` was dropped.
+After the first fix, keyed lines like `North Total,150,<sum>,<mean>` tripled a sum, `North Average` was a loan, and an honest rare level `Average` was refused.
 
-**Cause.** One column within 0.1% proved a total, whatever the others said, and before the key or the level was looked at. `Average` was known only in the last line. A subtotal had to be proved, since an owner had no way to answer a false alarm but a key.
+**Cause.** At first, one column within 0.1% proved a total. The first fix judged lines by a list of over forty words, with exceptions for keys, levels and firms' names. Each exception let some summary through, and each word refused some borrower.
 
-**Fix.** The owner can state `rows`. It is checked, it holds for one version, and it settles every such doubt. So a doubt can be a refusal:
+**Fix.** The owner can state `rows`, which settles every doubt, so a doubt can be a refusal. The list of statistics' names is gone. A label is text that is new to its column, and refuses nothing by itself.
 
-- `LabelledLines` drops only a last line without key or level in which every number is its column's sum, to the digits shown. Other labelled lines are refused.
-- `LastRows` refuses a keyless closing line of sums or means, under any label and in Parquet.
+- `SummaryRows` refuses a row, with a key or without, whose numbers are statistics of the rows beside it. Each match has a chance, which is multiplied by the tries of its kind. Few rows have labels, so theirs need less evidence.
+- `LabelledLines` refuses keyless lines by their layout: a lone cell, words in place of an identifier, or a closing label beside a gap that no row has.
 - `LargestCells` refuses a keyless column whose largest cells are exact sums of ten or more neighbours, if they are three times all the rest or unlikely at 0.3% a file.
 
-**Test.** `EachRowOnceTest`, and `SubtotalsTest.twoSubtotalsAmongRoundAmountsStopTheImport`, which was expected to fail.
+A few words for "total" remain, for the last line alone. The manual promises that such a line is left out if its sums are right, and numbers alone should not drop a row.
 
-**Cost.** A `Total` line with an average in its column of rates is now refused. Some honest keyless files need `rows`: 7 of 2,700 random ones with four columns of nine kinds, all 7 among the 300 of lognormal multiples of 500. Unlabelled subtotals of round amounts that do not stand out so far still pass.
+**Test.** `SummaryLinesTest`, `EachRowOnceTest`.
 
-**Tried, or turned down.** Refusing every exact run of ten terms would close L16, but among skewed multiples of 500 a large loan is such a sum a few times in a hundred, so that most large honest files would need a setting. That is an estimate, and the rule was not built. A first version asked only for twice the rest, counted small integers as amounts, and refused 38 of the 2,700.
+**Cost.** [2350](2350-round-trips-of-drawn-tables.md) has the share of honest files that need `rows`. A `Total` line with an average among its sums is refused. A summary whose numbers prove nothing, in a line that is laid out like a row, is imported whatever it is called:
+`Average,32` in a file of names and terms, say ([2351](2351-L16-a-subtotal-that-chance-explains.md)). Only a file's first million cells and its last ten rows are compared with their neighbours' statistics, and a longer run has no median.
+
+**Tried, or turned down.** Taking every line of one cell for a heading refused 156 of 4,000 honest books, nearly all with names and a fifth of their cells missing. Now the other rows' gaps must fail to explain it.
+Sums of three unlabelled rows refused the column 0, 1/7, 2/7, 3/7, so a sum must also be large in its column. A first `LargestCells` asked only for twice the rest, and refused 38 of 2,700 honest files in place of 7.

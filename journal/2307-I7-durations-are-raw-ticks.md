@@ -6,8 +6,15 @@
 
 **Cause.** Parquet has no such type. Arrow notes it in `ARROW:schema`, which DuckDB does not read.
 
-**Fix.** `FrameMetadata` reads that note with Arrow's own classes. Durations are days, like differences of dates. Calendar periods are their first day, and others are refused. A key that pandas stored only as a range is rebuilt.
+**Fix.** `FrameMetadata` reads that note with Arrow's own classes. Durations are days, like differences of dates. Calendar periods are their first day, and others are refused. A key that pandas stored only as a range is rebuilt. A 16-bit float is its shortest decimal, as a 32-bit one is.
 
-**Test.** `RecordedByTheFormatTest`. Its notes are built with Arrow's Java classes, not by pandas.
+**Two faults of that fix.** An independent model-run test found the first.
 
-**Cost.** The dependency `arrow-format`. A dataset that was published with ticks must be published whole before rows are appended, or it would hold both. A 16-bit float is still read to the digits of a 32-bit one.
+- Arrow keeps pandas' note when it slices or partitions a table, so two slices got the same keys, and joined the wrong borrowers. A range now counts only if it is as long as its file, as in pandas. Otherwise the file has no key, and its joins are refused.
+- Days were appended to stored ticks, or pooled with another lender's. A duration now carries the unit `elapsed days`, and `Currencies` refuses plain numbers beside it, in an append and between sites. Parts must agree too.
+
+**Test.** `RecordedByTheFormatTest`, `AppendTest.daysAreNotAddedToTicksNorTicksToDays`. The files `pandas-*.parquet` were written by pandas 3.0.6 and pyarrow 24.0.0. The other notes are built with Arrow's Java classes.
+
+**Cost.** The dependency `arrow-format`. A lender that has the days in CSV must name their unit. A table that Arrow has sorted keeps a range of the right length, and gets the same wrong keys here as in pandas: nothing in the file shows it.
+
+**Turned down.** Converting stored ticks. The store does not know their unit, or that they were durations.

@@ -10,4 +10,7 @@
 
 **Test.** `SettingsTest.utf8IsNotReadInAnotherEncoding`.
 
-**Cost.** One more reading, up to the first byte that is not UTF-8. A single file that mixes both encodings is still read by the setting.
+**Cost.** One more reading, up to the first byte that is not UTF-8. A file that is not all UTF-8 is then read line by line.
+
+**Files that mix both** were still read by the setting. Under a one-byte encoding, a line is now refused if it is valid UTF-8 for a letter that the encoding has (`SettingsTest.aFileHasOneEncoding`).
+Validity alone would refuse `CAFÉ’S`, two of whose bytes in Windows-1252 are a phonetic letter in UTF-8. Two encodings within one line are not seen.
