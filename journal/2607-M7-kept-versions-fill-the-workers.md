@@ -6,8 +6,8 @@
 
 **Cause.** The gateway told its workers to keep every version that could be pinned, also those kept only for repeats. A worker then only unlinked what it dropped, and its mapping held the blocks until a full collection.
 
-**Fix.** Workers keep the current version and those that are pinned. A dropped file is emptied before it is deleted. A pass that still reads it, as when a worker's orders lag behind a publication, gets each block from the gateway and stores none.
-Closing the mapping instead would have needed a count of readers in every pass and in the reads ahead.
+**Fix.** Workers keep the current version and those that are pinned. A dropped file is unmapped before it is deleted. A pass that still reads it, as when a worker's orders lag behind a publication, gets each block from the gateway and stores none.
+Emptying the file was tried first. That frees its blocks, but each publication would still leave mappings behind.
 
 **Cost.** A repeat on an older version fetches its segments again. Each block that is read takes a read lock.
 

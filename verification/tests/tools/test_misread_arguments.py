@@ -120,9 +120,10 @@ def exact_ridge(X, y):
 
 
 def test_an_amount_is_fitted_beside_all_the_levels_of_two_columns(client):
-    columns = ["income", "ltv", "secured", "secured == 0", 'term == "6 months"', 'term == "120 months"']
-    found = call(client, "ridge_cg", columns=", ".join(columns), label="margin", reg=1)
-    assert_allclose(found["beta"][:, 0], exact_ridge([LOANS.eval(column) for column in columns], LOANS.margin), rtol=1e-9)
+    columns = ["income / 1000", "secured", "secured == 0", 'term == "6 months"', 'term == "120 months"']
+    label = "income / 1e6 + ltv - 0.5"
+    found = call(client, "ridge_cg", columns=", ".join(columns), label=label, reg=1)
+    assert_allclose(found["beta"][:, 0], exact_ridge([LOANS.eval(column) for column in columns], LOANS.eval(label)), rtol=1e-9)
 
 
 def test_large_columns_that_depend_on_each_other_get_no_wrong_shares(client):

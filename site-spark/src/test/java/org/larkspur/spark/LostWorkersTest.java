@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -198,18 +200,19 @@ class LostWorkersTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void aVersionThatIsMerelyKeptLeavesNoCellAtAWorkerAndIsFetchedAgainForARepeat() throws IOException {
         Answer before = site.agreed(SUMS);
         var old = site.store.current().version();
         site.store.keepOldVersions(2);
-        try (FileChannel stillOpen = FileChannel.open(site.copiesAt(0).getFirst())) {
-            site.store.publish(Map.of(Loans.NAME, new Loans(2)));
-            site.store.upkeep(0);
-            site.pass(Duration.ZERO);
+        String copy = site.copiesAt(0).getFirst().toString();
+        assertThat(Path.of("/proc/self/maps")).content().contains(copy);
+        site.store.publish(Map.of(Loans.NAME, new Loans(2)));
+        site.store.upkeep(0);
+        site.pass(Duration.ZERO);
 
-            assertThat(site.copiesAt(0)).hasSize(1);
-            assertThat(stillOpen.size()).isZero();
-        }
+        assertThat(site.copiesAt(0)).hasSize(1);
+        assertThat(Path.of("/proc/self/maps")).content().doesNotContain(copy);
         try (Pin repeat = site.store.pin(old).orElseThrow()) {
             var verdicts = site.sharded.evaluate(
                     InProcessSite.attempt("repeat"),

@@ -58,7 +58,7 @@ final class BlockCache implements AutoCloseable {
     synchronized void keepOnly(Set<String> digests) throws IOException {
         for (String digest : List.copyOf(files.keySet())) {
             if (!digests.contains(digest)) {
-                files.remove(digest).erase();
+                files.remove(digest).unmap();
             }
         }
         versions.values()
@@ -118,7 +118,7 @@ final class BlockCache implements AutoCloseable {
         if (known != null && known.isOnDisk()) {
             return known;
         } else if (known != null) {
-            files.remove(metadata.digest()).close();
+            files.remove(metadata.digest()).unmap();
         }
         files.put(
                 metadata.digest(),

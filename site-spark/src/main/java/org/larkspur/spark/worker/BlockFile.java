@@ -2,7 +2,6 @@ package org.larkspur.spark.worker;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.BitSet;
@@ -60,8 +58,8 @@ final class BlockFile implements AutoCloseable {
     private final Object fileKey;
     private final DirectReader disk;
     private final BitSet prefetched = new BitSet();
-    private final ReadWriteLock erasure = new ReentrantReadWriteLock();
-    private boolean erased;
+    private final ReadWriteLock mapping = new ReentrantReadWriteLock();
+    private final Arena arena = Arena.ofShared();
 
     BlockFile(SegmentMetadata metadata, int cols, Path file, GatewayEndpoint gateway, DiskWatch watch)
             throws IOException {
@@ -74,7 +72,6 @@ final class BlockFile implements AutoCloseable {
             this.foundOnDisk = Files.exists(file);
             Files.createDirectories(file.getParent());
             try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-                Arena arena = Arena.ofAuto();
                 cells = MappedFiles.plain(
                         channel.map(FileChannel.MapMode.READ_ONLY, 0, metadata.rows() * rowBytes(), arena), arena);
             }
@@ -85,9 +82,9 @@ final class BlockFile implements AutoCloseable {
 
     /** A checked copy, in that buffer. */
     MemorySegment read(int block, BlockBuffer buffer, boolean direct) {
-        erasure.readLock().lock();
+        mapping.readLock().lock();
         try {
-            if (!erased) {
+            if (arena.scope().isAlive()) {
                 MemorySegment copy = direct ? disk.read(block, buffer) : buffer.copyOf(inPlace(block));
                 if (matches(copy.asByteBuffer(), block)) {
                     return copy;
@@ -96,7 +93,7 @@ final class BlockFile implements AutoCloseable {
         } catch (InternalError pageFault) {
             // So the JVM reports a mapped page that the disk could not deliver.
         } finally {
-            erasure.readLock().unlock();
+            mapping.readLock().unlock();
         }
         LOG.warn("Block {} of {} is damaged or gone, and is fetched again", block, file);
         return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
@@ -165,13 +162,13 @@ final class BlockFile implements AutoCloseable {
             if (bytes.length != inPlace(block).byteSize() || !matches(ByteBuffer.wrap(bytes), block)) {
                 throw new IOException("the gateway's block " + block + " of " + file + " is damaged");
             }
-            erasure.readLock().lock();
+            mapping.readLock().lock();
             try {
-                if (!erased) {
+                if (arena.scope().isAlive()) {
                     write(block, ByteBuffer.wrap(bytes));
                 }
             } finally {
-                erasure.readLock().unlock();
+                mapping.readLock().unlock();
             }
             return bytes;
         } catch (IOException e) {
@@ -218,17 +215,14 @@ final class BlockFile implements AutoCloseable {
         return (long) cols * Double.BYTES;
     }
 
-    /** Empties the file, whose cells would outlast its name for as long as it is mapped. A late reader gets the gateway's. */
-    void erase() throws IOException {
-        erasure.writeLock().lock();
-        try (var _ = watch.begin()) {
-            erased = true;
+    /** The cells would outlast the file's name for as long as it is mapped. A late reader gets the gateway's. */
+    void unmap() {
+        mapping.writeLock().lock();
+        try {
             close();
-            FileChannel.open(file, WRITE, TRUNCATE_EXISTING).close();
-        } catch (NoSuchFileException gone) {
-            // No name leads to it.
+            arena.close();
         } finally {
-            erasure.writeLock().unlock();
+            mapping.writeLock().unlock();
         }
     }
 

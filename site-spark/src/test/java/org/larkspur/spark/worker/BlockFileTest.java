@@ -59,12 +59,13 @@ class BlockFileTest {
     }
 
     @Test
-    void aPassThatOutlastsAnErasureGetsItsBlocksButStoresNone() throws IOException {
-        file.erase();
+    void aPassThatOutlastsItsFileGetsItsBlocksButStoresNone() throws IOException {
+        file.unmap();
+        Files.delete(path);
 
         assertThat(file.read(0, buffer, false).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
         assertThat(file.read(0, buffer, true).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(cells);
-        assertThat(path).isEmptyFile();
+        assertThat(path).doesNotExist();
     }
 
     private void corruption() throws IOException {
