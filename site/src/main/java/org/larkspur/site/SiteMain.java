@@ -13,6 +13,7 @@ import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.site.boundary.LinesLostException;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.StartChecks;
 import org.larkspur.site.warmup.SiteWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,17 +80,18 @@ public final class SiteMain {
                 }
                 Runtime.getRuntime()
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
+                StartChecks checks = StartChecks.USUAL;
                 while (true) {
-                    serveUntilDamaged(config, workers, http);
+                    checks = serveUntilDamaged(config, workers, http, checks);
                 }
             }
         }
     }
 
     /** Starting anew rebuilds the store, and forgets all that was computed from it. To jobs it is only a restart. */
-    private static void serveUntilDamaged(SiteConfig config, Workers workers, SiteHttp http)
+    private static StartChecks serveUntilDamaged(SiteConfig config, Workers workers, SiteHttp http, StartChecks checks)
             throws IOException, InterruptedException {
-        try (SiteNode node = SiteNode.start(config, workers)) {
+        try (SiteNode node = SiteNode.start(config, workers, checks)) {
             http.show(Optional.of(node));
             if (node.store().behind().isEmpty()) {
                 LOG.info("{} is ready", config.name());
@@ -97,6 +99,7 @@ public final class SiteMain {
             node.keepUntilDamaged();
             LOG.error("The store is damaged. The site will rebuild it before it answers again.");
             http.show(Optional.empty());
+            return node.store().checksForNextStart();
         }
     }
 }

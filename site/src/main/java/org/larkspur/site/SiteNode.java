@@ -37,6 +37,7 @@ import org.larkspur.site.source.RowSource;
 import org.larkspur.site.store.ScrubPace;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StartChecks;
 import org.larkspur.site.store.StoreSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,10 @@ public record SiteNode(
 
     /** Returns once the site can serve, which may take an import. It does not wait for a coordinator. */
     public static SiteNode start(SiteConfig config, Workers workers) throws IOException {
+        return start(config, workers, StartChecks.USUAL);
+    }
+
+    static SiteNode start(SiteConfig config, Workers workers, StartChecks checks) throws IOException {
         SiteConfig.Tls tls = config.tls();
         Credentials credentials = Credentials.load(tls.authority(), tls.certificate(), tls.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.SITE))) {
@@ -88,7 +93,7 @@ public record SiteNode(
             log.close();
             throw e;
         }
-        SiteStore store = StoreMigration.open(settings, config.sourceDir());
+        SiteStore store = StoreMigration.open(settings, config.sourceDir(), checks);
         Files.deleteIfExists(confirmation);
         store.ledger().requireWithin(TIME_TO_CONFIRM);
         Evaluator evaluator =

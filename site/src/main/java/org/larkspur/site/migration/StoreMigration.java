@@ -10,6 +10,7 @@ import java.util.List;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.SegmentId;
 import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StartChecks;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.site.store.UnlistedTable;
 import org.larkspur.site.store.VersionFiles;
@@ -40,8 +41,12 @@ public final class StoreMigration {
 
     /** Brings the store up to date, and opens it. */
     public static SiteStore open(StoreSettings settings, Path sourceDir) throws IOException {
+        return open(settings, sourceDir, StartChecks.USUAL);
+    }
+
+    public static SiteStore open(StoreSettings settings, Path sourceDir, StartChecks checks) throws IOException {
         run(settings, sourceDir);
-        return SiteStore.open(settings, sourceDir, unlistedTables(settings));
+        return SiteStore.open(settings, sourceDir, unlistedTables(settings), checks);
     }
 
     /** Without a list of versions nothing can be migrated, but the old tables still tell how many rows the site had. */

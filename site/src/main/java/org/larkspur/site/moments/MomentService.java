@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -189,7 +190,7 @@ public final class MomentService {
                 .flatMap(kept -> {
                     try {
                         return kept.times(among(columns, right.get()), product.factor(), request.rules());
-                    } catch (InternalError | IndexOutOfBoundsException damaged) {
+                    } catch (InternalError | IndexOutOfBoundsException | UncheckedIOException damaged) {
                         // A row of the sample could not be read or decoded. A pass will mark the table as corrupt.
                         return Optional.empty();
                     }

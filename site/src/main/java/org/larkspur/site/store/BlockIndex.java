@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** The part of a {@link Footer} that says where each {@link EncodedBlock} lies in the file, and what its checksums are. */
@@ -79,5 +80,11 @@ final class BlockIndex {
 
     int cellsChecksum(int block) {
         return fields[block * FIELDS + 3];
+    }
+
+    /** How many of the first blocks have the same length and the same three checksums in both. */
+    int firstInCommonWith(BlockIndex other) {
+        int differing = Arrays.mismatch(fields, other.fields);
+        return differing < 0 ? count() : differing / FIELDS;
     }
 }

@@ -1,6 +1,9 @@
 package org.larkspur.site.store;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -14,7 +17,7 @@ final class FileChecks {
 
     private final List<TableFile> files = new CopyOnWriteArrayList<>();
     private final AtomicInteger nextToGlanceAt = new AtomicInteger();
-    private volatile boolean touched;
+    private final Set<SegmentId> touched = ConcurrentHashMap.newKeySet();
     private int scrubbing;
     private long scrubbed;
 
@@ -39,7 +42,16 @@ final class FileChecks {
                 return false;
             }
         }
-        return !touched;
+        return touched.isEmpty();
+    }
+
+    /** The segments for which {@link #intact} is false. */
+    Set<SegmentId> suspects() {
+        Set<SegmentId> suspects = new HashSet<>(touched);
+        files.stream()
+                .filter(TableFile::corrupt)
+                .forEach(file -> suspects.add(file.footer().id()));
+        return suspects;
     }
 
     /** Asks whether any file was touched, and checks about that many bytes, going on from the last call. */
@@ -63,7 +75,7 @@ final class FileChecks {
     private void glanceAt(TableFile file) {
         // A file that was dropped meanwhile is deleted on purpose.
         if (!file.untouched() && files.contains(file)) {
-            touched = true;
+            touched.add(file.footer().id());
         }
     }
 }

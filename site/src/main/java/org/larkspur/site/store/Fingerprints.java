@@ -133,19 +133,34 @@ public final class Fingerprints implements AutoCloseable {
         }
     }
 
+    static void write(StoredRows segment, Path target) throws IOException {
+        int width = segment.schema().size();
+        write(segment, target, (cells, from) -> hash(cells, from, width));
+    }
+
+    private interface RowHash {
+        long of(double[] cells, int from);
+    }
+
+    private static void write(RowSource rows, Path target, RowHash hash) throws IOException {
+        try (DataOutputStream out =
+                new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(target), 1 << 16))) {
+            rows.sendTo((key, cells, from) -> {
+                out.writeLong(key);
+                out.writeLong(hash.of(cells, from));
+            });
+        }
+    }
+
     /** Writes the fingerprints that the table would have with only these columns, and with levels in place of their codes. */
     static void writeFor(RowSource table, List<String> names, Path target) throws IOException {
         Schema schema = table.schema();
         int[] positions = names.stream().mapToInt(schema.names()::indexOf).toArray();
         double[] row = new double[positions.length];
-        try (DataOutputStream out =
-                new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(target), 1 << 16))) {
-            table.sendTo((key, cells, from) -> {
-                Arrays.setAll(row, col -> decoded(schema.columns().get(positions[col]), cells[from + positions[col]]));
-                out.writeLong(key);
-                out.writeLong(hash(row, 0, row.length));
-            });
-        }
+        write(table, target, (cells, from) -> {
+            Arrays.setAll(row, col -> decoded(schema.columns().get(positions[col]), cells[from + positions[col]]));
+            return hash(row, 0, row.length);
+        });
     }
 
     static double decoded(Column column, double cell) {

@@ -3,9 +3,7 @@ package org.larkspur.site.store;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,31 +31,14 @@ public final class ImportProcess {
 
     /** @return each task's table, in order */
     static List<Written> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xms256m",
-                "-Xmx768m",
-                // With AVX-512 this intrinsic can make SHA-256 a hundred times slower (journal/0029).
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:DisableIntrinsic=_digestBase_implCompressMB",
-                "-XX:+UseParallelGC",
-                "-XX:-CreateCoredumpOnCrash",
-                "-XX:ErrorFile=" + scratch.resolve("crash.log"),
-                "--enable-native-access=ALL-UNNAMED",
-                "-Djava.io.tmpdir=" + scratch,
-                "-cp",
-                System.getProperty("java.class.path"),
-                ImportProcess.class.getName(),
-                keySecret.file().toString()));
+        List<String> arguments = new ArrayList<>(List.of(keySecret.file().toString()));
         for (Task task : tasks) {
-            command.addAll(List.of(
+            arguments.addAll(List.of(
                     task.source().toString(),
                     task.schema().toString(),
                     task.draft().stem().toString()));
         }
-        Process child = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process child = ChildJvm.start(ImportProcess.class, List.of("-Xmx768m"), arguments, scratch);
         try (BufferedReader reports = child.inputReader(StandardCharsets.UTF_8)) {
             List<Written> tables = new ArrayList<>();
             for (Task task : tasks) {
@@ -84,7 +65,7 @@ public final class ImportProcess {
 
     /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
     public static void main(String[] arguments) {
-        Thread.ofPlatform().daemon().start(ImportProcess::dieWithTheSite);
+        ChildJvm.dieWithTheSite();
         SourceFiles.expect(Path.of(arguments[1]));
         ObjectMapper json = new ObjectMapper();
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
@@ -104,16 +85,6 @@ public final class ImportProcess {
             reports.println(FAILED + e);
         } catch (RuntimeException | VirtualMachineError | LinkageError e) {
             reports.println(FAILED + "the reader stopped with " + e.getClass().getName());
-        }
-    }
-
-    private static void dieWithTheSite() {
-        try {
-            System.in.transferTo(OutputStream.nullOutputStream());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            Runtime.getRuntime().halt(1);
         }
     }
 }

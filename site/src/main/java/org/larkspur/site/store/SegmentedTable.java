@@ -45,15 +45,19 @@ record SegmentedTable(SegmentList list, List<TableFile> files) {
         return keys().equals(KeyDigest.AMBIGUOUS);
     }
 
-    /** Whether its first rows are all of the other's. At most one segment of each is read. */
+    /** Whether its first rows are all of the other's. Blocks with the same checksums are not read. */
     boolean beginsWith(SegmentedTable other) throws IOException {
         int last = other.files.size() - 1;
         return files.size() > last
                 && schema().equals(other.schema())
                 && files.subList(0, last).equals(other.files.subList(0, last))
-                && (files.get(last) == other.files.get(last)
-                        || new StoredRows(List.of(files.get(last)))
-                                .hasAt(0, new StoredRows(List.of(other.files.get(last)))));
+                && (files.get(last) == other.files.get(last) || begins(files.get(last), other.files.get(last)));
+    }
+
+    private static boolean begins(TableFile longer, TableFile shorter) throws IOException {
+        long alike = (long) Table.BLOCK_ROWS
+                * longer.footer().blocks().firstInCommonWith(shorter.footer().blocks());
+        return new StoredRows(List.of(longer)).hasAt(0, new StoredRows(List.of(shorter)), alike);
     }
 
     ColumnStatistics statistics(int column) {

@@ -33,6 +33,7 @@ public final class SiteStore implements AutoCloseable {
 
     private final StoreSettings settings;
 
+    private final StartChecks checks;
     private final TableDirectory directory;
     private final VersionFiles files;
     private final MissedPublication missed;
@@ -62,24 +63,35 @@ public final class SiteStore implements AutoCloseable {
      * folder. Later the folder is read only for a table of which both copies are lost, and must give the very same rows.
      */
     public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
-        return open(settings, firstVersion, List.of());
+        return open(settings, firstVersion, List.of(), StartChecks.USUAL);
     }
 
     /** @param unlisted tables of other formats. A first version is checked against them, as against the store's own */
-    public static SiteStore open(StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted)
+    public static SiteStore open(
+            StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted, StartChecks checks)
             throws IOException {
-        return open(settings, (importer, _) -> importer.first(firstVersion), Optional.of(firstVersion), unlisted);
+        return open(
+                settings, (importer, _) -> importer.first(firstVersion), Optional.of(firstVersion), unlisted, checks);
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
-        return open(settings, (importer, _) -> importer.fromMemory(firstVersion), Optional.empty(), List.of());
+        return open(
+                settings,
+                (importer, _) -> importer.fromMemory(firstVersion),
+                Optional.empty(),
+                List.of(),
+                StartChecks.USUAL);
     }
 
     private static SiteStore open(
-            StoreSettings settings, Delivery firstVersion, Optional<Path> spares, List<UnlistedTable> unlisted)
+            StoreSettings settings,
+            Delivery firstVersion,
+            Optional<Path> spares,
+            List<UnlistedTable> unlisted,
+            StartChecks checks)
             throws IOException {
-        SiteStore store = new SiteStore(settings);
+        SiteStore store = new SiteStore(settings, checks);
         try {
             if (!store.recover(spares)) {
                 store.publishFirst(firstVersion, unlisted);
@@ -87,7 +99,12 @@ public final class SiteStore implements AutoCloseable {
             store.behind().ifPresent(LOG::error);
             return store;
         } catch (IOException | RuntimeException e) {
+            boolean metDamage = !store.intact() && !checks.coverAll();
+            StartChecks next = store.checksForNextStart();
             store.close();
+            if (metDamage) {
+                return open(settings, firstVersion, spares, unlisted, next);
+            }
             throw e;
         }
     }
@@ -103,7 +120,7 @@ public final class SiteStore implements AutoCloseable {
         files.seen().forEach(missed::compareWith);
         if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
             try {
-                recorder.recover(recorded, spares);
+                recorder.recover(recorded, spares, checks);
                 recorder.catchUp();
                 recorder.tidy(true);
                 return true;
@@ -138,7 +155,8 @@ public final class SiteStore implements AutoCloseable {
                 : JsonFile.read(history, ObjectNode.class).path("tables").size();
     }
 
-    private SiteStore(StoreSettings settings) throws IOException {
+    private SiteStore(StoreSettings settings, StartChecks checks) throws IOException {
+        this.checks = checks;
         this.settings = settings;
 
         this.directory = new TableDirectory(settings.folder(), settings.keyDigestSecret());
@@ -309,6 +327,11 @@ public final class SiteStore implements AutoCloseable {
      */
     public boolean intact() {
         return directory.checks().intact();
+    }
+
+    /** What the next start must read to find the damage that this one has met. Ask before the store is closed. */
+    public StartChecks checksForNextStart() {
+        return checks.after(directory.checks().suspects());
     }
 
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */

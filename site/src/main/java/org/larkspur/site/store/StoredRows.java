@@ -37,10 +37,14 @@ record StoredRows(List<TableFile> files) implements RowSource {
         }
     }
 
-    /** Whether the other's rows are here from that row on, bit for bit, with keys that are greater by as much. */
-    boolean hasAt(long row, StoredRows other) throws IOException {
-        try (Cursor own = from(row);
-                Cursor theirs = other.from(0)) {
+    /**
+     * Whether the other's rows are here from that row on, bit for bit, with keys that are greater by as much.
+     *
+     * @param known how many of its first rows need not be compared
+     */
+    boolean hasAt(long row, StoredRows other, long known) throws IOException {
+        try (Cursor own = from(row + known);
+                Cursor theirs = other.from(known)) {
             while (theirs.hasRow() && own.hasRow() && own.key() == theirs.key() + row && own.hasCellsOf(theirs)) {
                 own.skip();
                 theirs.skip();
@@ -55,11 +59,16 @@ record StoredRows(List<TableFile> files) implements RowSource {
 
     /** A place among the rows. Ask {@link #hasRow} before each use. */
     static final class Cursor implements AutoCloseable {
+        /** Only so many rows are on the heap at once, since a block of the widest table takes 128 MiB. */
+        private static final int TILE_ROWS = BlockDirectory.PIECE_ROWS;
+
         private final Deque<TableFile> files;
         private final BlockBuffer buffer = new BlockBuffer();
         private long[] keys = {};
         private double[] cells = {};
         private int width;
+        private BlockReader reader;
+        private int endOfTile;
         private int rowInBlock;
         private long rowInFile;
 
@@ -69,7 +78,17 @@ record StoredRows(List<TableFile> files) implements RowSource {
         }
 
         boolean hasRow() throws IOException {
-            return rowInBlock < keys.length || loadsBlock();
+            try {
+                if (rowInBlock >= keys.length && !opensBlock()) {
+                    return false;
+                }
+                if (rowInBlock >= endOfTile) {
+                    loadTile();
+                }
+                return true;
+            } catch (UncheckedIOException corrupt) {
+                throw corrupt.getCause();
+            }
         }
 
         long key() {
@@ -78,12 +97,12 @@ record StoredRows(List<TableFile> files) implements RowSource {
 
         /** Gives the row to the sink under that key, and moves on. */
         void send(long key, Sink sink) throws IOException {
-            sink.accept(key, cells, rowInBlock * width);
+            sink.accept(key, cells, firstCell());
             skip();
         }
 
         double cell(int column) {
-            return cells[rowInBlock * width + column];
+            return cells[firstCell() + column];
         }
 
         void skip() {
@@ -92,12 +111,25 @@ record StoredRows(List<TableFile> files) implements RowSource {
         }
 
         boolean hasCellsOf(Cursor other) {
-            int own = rowInBlock * width;
-            int theirs = other.rowInBlock * other.width;
+            int own = firstCell();
+            int theirs = other.firstCell();
             return Arrays.equals(cells, own, own + width, other.cells, theirs, theirs + other.width);
         }
 
-        private boolean loadsBlock() throws IOException {
+        private int firstCell() {
+            return rowInBlock % TILE_ROWS * width;
+        }
+
+        private void loadTile() {
+            int first = rowInBlock - rowInBlock % TILE_ROWS;
+            int count = Math.min(TILE_ROWS, keys.length - first);
+            MemorySegment tile = reader.rows(ColumnSets.all(width), first, count, MemorySegment.NULL);
+            cells = cells.length < count * width ? new double[count * width] : cells;
+            MemorySegment.copy(tile, ValueLayout.JAVA_DOUBLE, 0, cells, 0, count * width);
+            endOfTile = first + count;
+        }
+
+        private boolean opensBlock() {
             while (!files.isEmpty() && rowInFile >= files.element().footer().rows()) {
                 rowInFile -= files.remove().footer().rows();
             }
@@ -108,13 +140,9 @@ record StoredRows(List<TableFile> files) implements RowSource {
             int block = (int) (rowInFile / Table.BLOCK_ROWS);
             width = file.footer().schema().size();
             rowInBlock = (int) (rowInFile % Table.BLOCK_ROWS);
-            try {
-                keys = file.keys(block, buffer, false);
-                cells = cells.length < keys.length * width ? new double[keys.length * width] : cells;
-                MemorySegment.copy(file.read(block, buffer), ValueLayout.JAVA_DOUBLE, 0, cells, 0, keys.length * width);
-            } catch (UncheckedIOException corrupt) {
-                throw corrupt.getCause();
-            }
+            keys = file.keys(block, buffer, false);
+            reader = file.open(block, buffer, false);
+            endOfTile = 0;
             return true;
         }
 

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
@@ -95,13 +94,13 @@ record TableAppender(
                 .limit(segments.size() - 1L)
                 .takeWhile(segment -> segment.lastKey() < firstKey)
                 .count();
-        RowSource rest = new Merged(
+        MergedRows rest = new MergedRows(
                 new StoredRows(old.files().subList(kept, segments.size())),
                 new StoredRows(fresh.files()),
                 old.hasKeys() ? 0 : old.rows());
         TableDraft draft = directory.newDraft();
         SegmentList shared = new SegmentList(segments.subList(0, kept));
-        TableId table = TableWriter.extend(shared, rest, draft, keySecret);
+        TableId table = MergeProcess.extend(shared, rest, draft, keySecret);
         importer.install(draft, table, shared);
         Part added = addition.added();
         return new Part(added.dataset(), table, added.schema(), added.currencies());
@@ -190,42 +189,10 @@ record TableAppender(
         lengths.add(0L);
         for (long length : lengths) {
             if (lengths.contains(length + fresh.rows())
-                    && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()))) {
+                    && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()), 0)) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** @param offset is added to the new rows' keys; those of rows without keys are their positions */
-    private record Merged(StoredRows old, StoredRows fresh, long offset) implements RowSource {
-        @Override
-        public List<String> columns() {
-            return old.columns();
-        }
-
-        @Override
-        public Schema schema() {
-            return old.schema();
-        }
-
-        @Override
-        public boolean hasKeys() {
-            return old.hasKeys();
-        }
-
-        @Override
-        public void sendTo(Sink sink) throws IOException {
-            try (StoredRows.Cursor served = old.from(0);
-                    StoredRows.Cursor added = fresh.from(0)) {
-                while (served.hasRow() || added.hasRow()) {
-                    if (!added.hasRow() || (served.hasRow() && served.key() < added.key() + offset)) {
-                        served.send(served.key(), sink);
-                    } else {
-                        added.send(added.key() + offset, sink);
-                    }
-                }
-            }
-        }
     }
 }

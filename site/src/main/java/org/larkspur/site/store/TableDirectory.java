@@ -34,6 +34,7 @@ final class TableDirectory implements AutoCloseable {
     private final long secretMark;
     private final Map<SegmentId, TableFile> mapped = new ConcurrentHashMap<>();
     private final Map<TableId, SegmentList> listed = new ConcurrentHashMap<>();
+
     private final Deque<Dropped> dropped = new ArrayDeque<>();
     private final FileChecks checks = new FileChecks();
 
@@ -59,9 +60,14 @@ final class TableDirectory implements AutoCloseable {
         return lists.resolve(name + ".schema");
     }
 
-    /** Empty unless the segment is here, whole. */
+    /** Maps the segment without reading its blocks, if it is here with a sound footer. */
+    void mapUnread(SegmentId id) {
+        mapped.computeIfAbsent(id, _ -> mapIfSound(id, false));
+    }
+
+    /** Empty unless the segment is here, and either whole or {@linkplain #mapUnread not yet read}. */
     Optional<TableFile> find(SegmentId id) {
-        return Optional.ofNullable(mapped.computeIfAbsent(id, this::mapIfSound));
+        return Optional.ofNullable(mapped.computeIfAbsent(id, _ -> mapIfSound(id, true)));
     }
 
     /** Empty unless all the segments are here, whole. */
@@ -113,13 +119,17 @@ final class TableDirectory implements AutoCloseable {
 
     /** Syncing is not needed for safety. It is done so that the writing does not hold up the boundary log's syncs later. */
     void install(TableDraft draft, SegmentId id) throws IOException {
-        if (!mapped.containsKey(id)) {
-            Files.createDirectories(tables);
-            Durable.sync(draft.cells(id));
-            Files.move(draft.cells(id), pathOf(id), StandardCopyOption.ATOMIC_MOVE);
-            if (find(id).isEmpty()) {
-                throw new IOException(pathOf(id) + " did not read back as it was written");
-            }
+        TableFile present = mapped.get(id);
+        if (present != null && present.isWhole()) {
+            return;
+        }
+        Files.createDirectories(tables);
+        Durable.sync(draft.cells(id));
+        Files.move(draft.cells(id), pathOf(id), StandardCopyOption.ATOMIC_MOVE);
+        if (present != null) {
+            throw new IOException(pathOf(id) + " was damaged, and has been replaced. Try again once the site is ready");
+        } else if (find(id).isEmpty()) {
+            throw new IOException(pathOf(id) + " did not read back as it was written");
         }
     }
 
@@ -170,17 +180,16 @@ final class TableDirectory implements AutoCloseable {
         mapped.clear();
     }
 
-    private TableFile mapIfSound(SegmentId id) {
+    private TableFile mapIfSound(SegmentId id, boolean readingAll) {
         TableFile file = TableFile.map(pathOf(id)).orElse(null);
         if (file == null) {
             return null;
         }
-        if (file.footer().id().equals(id) && file.footer().secretMark() == secretMark) {
-            file.checkAll();
-            if (!file.corrupt()) {
-                checks.add(file);
-                return file;
-            }
+        if (file.footer().id().equals(id)
+                && file.footer().secretMark() == secretMark
+                && (!readingAll || file.isWhole())) {
+            checks.add(file);
+            return file;
         }
         file.close();
         return null;

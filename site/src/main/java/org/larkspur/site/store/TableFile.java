@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.larkspur.kernels.columns.ChunkDecoder;
 import org.larkspur.protocol.disk.FileStamp;
 
@@ -21,12 +22,18 @@ import org.larkspur.protocol.disk.FileStamp;
  * bytes that the reader saw, since a page may be dropped and come off the disk again at any time.
  */
 final class TableFile implements AutoCloseable {
+    private static final int BYTES_AT_ONCE = 64 << 10;
+
     private final Path path;
     private final Optional<FileStamp> stamp;
     private final Arena arena;
     private final MemorySegment bytes;
     private final Footer footer;
     private final DirectFile disk;
+
+    /** The blocks that have passed their checksum as a whole since the file was mapped. */
+    private final BitSet checked = new BitSet();
+
     private int nextToScrub;
     private volatile boolean mismatched;
     private volatile boolean unreadable;
@@ -63,8 +70,7 @@ final class TableFile implements AutoCloseable {
         Optional<TableFile> mapped = map(path);
         if (mapped.isPresent()) {
             try (TableFile file = mapped.get()) {
-                file.checkAll();
-                return file.mismatched;
+                return !file.isWhole() && file.mismatched;
             }
         }
         try (FileChannel channel = FileChannel.open(path)) {
@@ -76,6 +82,10 @@ final class TableFile implements AutoCloseable {
 
     Footer footer() {
         return footer;
+    }
+
+    Path path() {
+        return path;
     }
 
     long size() {
@@ -146,10 +156,15 @@ final class TableFile implements AutoCloseable {
         return new UncheckedIOException(new IOException("block " + index + " of " + path + " is corrupt"));
     }
 
-    /** Some cells of a row, which nothing has checked. Damage may give wrong ones, or an {@link IndexOutOfBoundsException}. */
+    /**
+     * Some cells of a row, whose block is checked only at its first use. Later damage may give wrong ones, or an {@link IndexOutOfBoundsException}.
+     *
+     * @throws UncheckedIOException if the block fails that check
+     */
     double[] uncheckedRow(long row, int[] columns) {
         int index = (int) (row / Table.BLOCK_ROWS);
         int inBlock = (int) (row % Table.BLOCK_ROWS);
+        requireCheckedOnce(index);
         MemorySegment block = inPlace(index);
         BlockDirectory directory = BlockDirectory.of(block, cols());
         long firstCell = directory.start(0) / Double.BYTES + (long) inBlock * cols();
@@ -162,18 +177,56 @@ final class TableFile implements AutoCloseable {
         return cells;
     }
 
+    /** From the mapping, since the file of a dropped version may be gone. */
+    private void requireCheckedOnce(int index) {
+        synchronized (checked) {
+            if (checked.get(index)) {
+                return;
+            }
+        }
+        MemorySegment block = inPlace(index);
+        CRC32C crc = new CRC32C();
+        for (long at = 0; at < block.byteSize(); at += BYTES_AT_ONCE) {
+            crc.update(block.asSlice(at, Math.min(BYTES_AT_ONCE, block.byteSize() - at))
+                    .toArray(ValueLayout.JAVA_BYTE));
+        }
+        if ((int) crc.getValue() != footer.blocks().checksum(index)) {
+            throw damaged(index, false);
+        }
+        synchronized (checked) {
+            checked.set(index);
+        }
+    }
+
     /** Whether a block has ever failed its checksum, or could not be read. */
     boolean corrupt() {
         return mismatched || unreadable;
     }
 
-    /** On several threads, since the site is waiting to start. */
-    void checkAll() {
-        try (FileChannel file = FileChannel.open(path)) {
-            IntStream.range(0, footer.blocks().count()).parallel().forEach(index -> check(file, index));
-        } catch (IOException e) {
-            unreadable = true;
+    /** Checks every block again. */
+    boolean isStillWhole() {
+        synchronized (checked) {
+            checked.clear();
         }
+        return isWhole();
+    }
+
+    /** Checks the blocks that have not been checked yet. */
+    boolean isWhole() {
+        int[] unchecked;
+        synchronized (checked) {
+            unchecked = IntStream.range(0, footer.blocks().count())
+                    .filter(index -> !checked.get(index))
+                    .toArray();
+        }
+        if (unchecked.length > 0) {
+            try (FileChannel file = FileChannel.open(path)) {
+                IntStream.of(unchecked).parallel().forEach(index -> check(file, index));
+            } catch (IOException e) {
+                unreadable = true;
+            }
+        }
+        return !corrupt();
     }
 
     private void check(FileChannel file, int index) {
@@ -183,6 +236,9 @@ final class TableFile implements AutoCloseable {
             }
         } catch (IOException e) {
             unreadable = true;
+        }
+        synchronized (checked) {
+            checked.set(index);
         }
     }
 
@@ -195,9 +251,9 @@ final class TableFile implements AutoCloseable {
     void scrub(long budget) {
         int count = footer.blocks().count();
         try (FileChannel file = FileChannel.open(path)) {
-            for (long checked = 0, blocks = 0; checked < budget && blocks < count; blocks++) {
+            for (long read = 0, blocks = 0; read < budget && blocks < count; blocks++) {
                 check(file, nextToScrub);
-                checked += footer.blocks().length(nextToScrub);
+                read += footer.blocks().length(nextToScrub);
                 nextToScrub = (nextToScrub + 1) % count;
             }
         } catch (IOException notOpened) {

@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -61,7 +62,8 @@ final class TableRestorer {
         if (archive.holdsFingerprints(segment)) {
             return true;
         }
-        boolean mended = rewrite(List.of(segment));
+        boolean mended = mendsFingerprints(segment, archive.copyOf(segment.id()))
+                || mendsFingerprints(segment, directory.pathOf(segment.id()));
         if (mended) {
             LOG.warn("{} did not match its table, and has been written again", archive.fingerprints(segment.id()));
         }
@@ -80,6 +82,27 @@ final class TableRestorer {
 
     private static ImportException noSoundCopy(DatasetName dataset) {
         return new ImportException("dataset '%s' has no sound copy in state_dir or in mark_dir".formatted(dataset));
+    }
+
+    /**
+     * Lets a start pass over all but the first few bytes of these tables. A segment whose other files must be made again from it is read in any case.
+     */
+    void leaveUnread(List<Part> parts, StartChecks checks) {
+        Set<SegmentId> seen = new HashSet<>(checks.suspects());
+        long left = checks.bytes();
+        for (Part part : parts) {
+            for (Segment segment :
+                    listOf(part.table()).orElse(SegmentList.EMPTY).segments()) {
+                if (seen.add(segment.id())) {
+                    left -= directory.pathOf(segment.id()).toFile().length();
+                    if (left < 0
+                            && Files.exists(archive.fingerprints(segment.id()))
+                            && (!part.needsCopy() || copyOf(segment).isPresent())) {
+                        directory.mapUnread(segment.id());
+                    }
+                }
+            }
+        }
     }
 
     /** The disk may have no room for a segment beside its damaged self. One without a sound copy is left alone. */
@@ -267,9 +290,29 @@ final class TableRestorer {
         }
     }
 
+    private boolean mendsFingerprints(Segment segment, Path copy) throws IOException {
+        try (TableFile file = mapIfSound(segment, copy)) {
+            if (file == null) {
+                return false;
+            }
+            TableDraft draft = directory.newDraft();
+            try {
+                Fingerprints.write(new StoredRows(List.of(file)), draft.fingerprints(segment.id()));
+                archive.keepFingerprints(segment, draft.fingerprints(segment.id()));
+                archive.sync();
+                return true;
+            } finally {
+                draft.delete();
+            }
+        }
+    }
+
+    private static TableFile mapIfSound(Segment segment, Path copy) {
+        return TableCopy.isSound(copy, segment.id()) ? TableFile.map(copy).orElse(null) : null;
+    }
+
     private boolean drafts(Segment segment, Path copy, TableDraft draft) throws IOException {
-        try (TableFile file =
-                TableCopy.isSound(copy, segment.id()) ? TableFile.map(copy).orElse(null) : null) {
+        try (TableFile file = mapIfSound(segment, copy)) {
             return file != null
                     && TableWriter.writeSegment(new StoredRows(List.of(file)), draft, keySecret)
                             .equals(segment);

@@ -51,7 +51,12 @@ final class VersionRecorder {
     }
 
     /** Serves the recorded versions again. Only the last must come back. */
-    void recover(List<Publication> recorded, Optional<Path> spares) throws IOException {
+    void recover(List<Publication> recorded, Optional<Path> spares, StartChecks checks) throws IOException {
+        restorer.leaveUnread(
+                recorded.reversed().stream()
+                        .flatMap(version -> version.parts().stream())
+                        .toList(),
+                checks);
         for (Publication version : recorded) {
             for (Part part : version.parts()) {
                 restorer.makeRoom(part.table());
@@ -64,6 +69,10 @@ final class VersionRecorder {
             throw archive.cannotRebuild(last.version(), e);
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
+        if (!directory.checks().intact()) {
+            // An old version must not be given up for a block that its other copy can mend.
+            throw new IOException("a table in %s is damaged".formatted(settings.folder()));
+        }
         versions.retire(files.record().retired());
         serve(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), files::update);
     }

@@ -135,7 +135,7 @@ class TableTest {
             file.truncate(0);
 
             scrubbed.scrub(Long.MAX_VALUE);
-            checked.checkAll();
+            assertThat(checked.isWhole()).isFalse();
 
             assertThat(scrubbed.corrupt()).isTrue();
             assertThat(checked.corrupt()).isTrue();
