@@ -91,10 +91,13 @@ public final class SiteAdmin {
                 throw new IOException(config.name() + " is running; stop it first");
             }
             RecordedLoss loss = new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy());
-            Optional<LogHead> missing = new MissingLine(config.markDir()).read();
-            return config.keptSegments().loss().isPresent()
-                    ? loss.writeKnown(missing, reason)
-                    : loss.write(missing, reason);
+            MissingLine noted = new MissingLine(config.markDir());
+            LogHead line = config.keptSegments().loss().isPresent()
+                    ? loss.writeKnown(noted.read(), reason)
+                    : loss.write(noted.read(), reason);
+            // If the log is put back once more, the next loss must not take the same number.
+            noted.note(line);
+            return line.seq();
         }
     }
 

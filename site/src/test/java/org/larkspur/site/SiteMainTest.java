@@ -33,6 +33,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
@@ -219,6 +220,18 @@ class SiteMainTest {
         SiteAdmin.recordLogLoss(config, "a careless script");
         start();
         await(() -> get("/health").contains("serving"));
+    }
+
+    @Test
+    void aSecondLossTakesAnotherNumberThoughTheLogWasPutBackToBeforeTheFirst() throws Exception {
+        Files.createDirectories(config.markDir());
+        new MissingLine(config.markDir()).note(new LogHead(7, "0".repeat(64)));
+        long first = SiteAdmin.recordLogLoss(config, "a fire");
+        for (Path copy : List.of(config.boundaryLog(), config.boundaryLogCopy())) {
+            Files.move(copy, Path.of(copy + ".gone"));
+        }
+
+        assertThat(SiteAdmin.recordLogLoss(config, "another")).isGreaterThan(first);
     }
 
     @Test

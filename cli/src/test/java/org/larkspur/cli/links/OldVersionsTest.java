@@ -131,6 +131,39 @@ class OldVersionsTest {
         }
     }
 
+    @Test
+    void aJobThatBeganOnAFullDiskIsNotedOnceThereIsRoom(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            Path obstacle = Files.createFile(world.lender1.root.resolve("marks/served-jobs"));
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            Files.delete(obstacle);
+            world.advance(1);
+            Path notes =
+                    obstacle.resolve(world.lender1.store.current().version().name());
+            world.until(() -> Files.isDirectory(notes)
+                    && Stream.of(notes.toFile().listFiles()).anyMatch(file -> file.length() > 0));
+            world.lender1.publish(LOANS, 1);
+            assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K23: a site that restarts while its disk is full forgets the jobs that it could not note",
+            symptom = "no longer has the version")
+    void norIsItForgottenIfTheSiteRestartsFirst(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            Path obstacle = Files.createFile(world.lender1.root.resolve("marks/served-jobs"));
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            world.kill(world.lender1);
+            Files.delete(obstacle);
+            world.restart(world.lender1);
+            world.advance(1);
+            world.lender1.publish(LOANS, 1);
+            assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
+        }
+    }
+
     /** Such a release left only the line in the boundary log. */
     @Test
     @KnownIssue(

@@ -92,9 +92,7 @@ final class DatabaseCheck {
                 .mapToLong(Long::longValue)
                 .sum();
         if (ofJobs + ofShares != head.hash()
-                || hashesIn(database, "site_values", Command.Put.class, Command.Put::key)
-                                .size()
-                        != head.values()) {
+                || !head.hasValues(hashesIn(database, "site_values", Command.Put.class, Command.Put::key))) {
             throw new DamagedLedger(database.file() + " does not hold the rows that were written to it");
         }
     }

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.larkspur.protocol.codec.LedgerProgress;
@@ -15,6 +16,7 @@ import org.larkspur.protocol.codec.LedgerProgress;
  * @param unfinished how many jobs have not ended
  * @param values how many keys have been {@linkplain Command.Put put}
  * @param writes how many entries have taken effect since the leader term began
+ * @param valuesHash the sum of the hashes of those values, or 0 if it was not recorded
  */
 record Head(
         int format,
@@ -25,10 +27,11 @@ record Head(
         long hash,
         int unfinished,
         int values,
-        long writes) {
+        long writes,
+        long valuesHash) {
     static final int FORMAT = 4;
-    static final Head EMPTY =
-            new Head(FORMAT, TermIndex.INITIAL_VALUE.getTerm(), TermIndex.INITIAL_VALUE.getIndex(), 0, 0, 0, 0, 0, 0);
+    static final Head EMPTY = new Head(
+            FORMAT, TermIndex.INITIAL_VALUE.getTerm(), TermIndex.INITIAL_VALUE.getIndex(), 0, 0, 0, 0, 0, 0, 0);
 
     static Head readFrom(Database database) throws IOException {
         List<Hashed> rows = database.list("SELECT json, hash FROM head", Hashed::read);
@@ -53,5 +56,14 @@ record Head(
 
     LedgerProgress progress() {
         return new LedgerProgress(term, writes);
+    }
+
+    /** Whether these are the hashes of all the values, each as it was last put. */
+    boolean hasValues(Collection<Long> hashes) {
+        return hashes.size() == values && (valuesHash == 0 || valuesHash == sumOf(hashes));
+    }
+
+    static long sumOf(Collection<Long> hashes) {
+        return hashes.stream().mapToLong(Long::longValue).sum();
     }
 }

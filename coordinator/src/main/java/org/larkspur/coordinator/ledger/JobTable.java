@@ -39,6 +39,8 @@ public final class JobTable implements Closeable {
     private final Database database;
     private final JobRows rows;
     private final Map<String, byte[]> values = new HashMap<>();
+    private final Map<String, Long> valueHashes = new HashMap<>();
+
     /** When this process applied each value. It is no part of the replicated state. */
     private final Map<String, Long> putAtNanos = new HashMap<>();
 
@@ -58,11 +60,12 @@ public final class JobTable implements Closeable {
             writes = head.writes();
             clock = head.clock();
             rows = new JobRows(database, head);
-            database.list(
-                            "SELECT json, hash FROM site_values",
-                            row -> Hashed.read(row).as(Command.Put.class))
-                    .forEach(put -> values.put(put.key(), put.value()));
-            if (values.size() != head.values()) {
+            for (Hashed row : database.list("SELECT json, hash FROM site_values", Hashed::read)) {
+                Command.Put put = row.as(Command.Put.class);
+                values.put(put.key(), put.value());
+                valueHashes.put(put.key(), row.hash);
+            }
+            if (!head.hasValues(valueHashes.values())) {
                 throw new DamagedLedger(file + " has lost a value that it kept for the sites");
             }
         } catch (IOException | RuntimeException e) {
@@ -122,7 +125,8 @@ public final class JobTable implements Closeable {
                         rows.hash(),
                         rows.unfinished().size(),
                         values.size(),
-                        writes)
+                        writes,
+                        Head.sumOf(valueHashes.values()))
                 .writeTo(database);
         database.run("COMMIT");
         changing = false;
@@ -360,6 +364,7 @@ public final class JobTable implements Closeable {
         Hashed hashed = Hashed.of(put);
         database.run("REPLACE INTO site_values VALUES (?, ?, ?)", put.key(), hashed.json, hashed.hash);
         values.put(put.key(), put.value());
+        valueHashes.put(put.key(), hashed.hash);
         putAtNanos.put(put.key(), System.nanoTime());
     }
 

@@ -169,9 +169,11 @@ final class Salvage {
             }
         });
         Map<String, byte[]> values = new HashMap<>();
+        List<Long> hashes = new ArrayList<>();
         forEachSoundRow("site_values", (_, hashed) -> {
             Command.Put put = hashed.as(Command.Put.class);
             values.put(put.key(), put.value());
+            hashes.add(hashed.hash);
         });
         table.resumeFrom(
                 head.map(Head::progress).orElse(LedgerProgress.NONE),
@@ -184,7 +186,7 @@ final class Salvage {
         }
         return head.isPresent()
                 && head.get().hash() == table.hash()
-                && head.get().values() == values.size();
+                && head.get().hasValues(hashes);
     }
 
     private static Optional<Head> headOf(Database damaged) throws IOException {

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 
@@ -52,8 +56,11 @@ class OneDamagedCopyTest {
         cluster.close();
     }
 
-    static Stream<String> harms() {
+    static Stream<String> harms() throws IOException {
+        Hashed earlier = Hashed.of(new Command.Put(HistoryLoss.KEY, new byte[] {1}));
         return Stream.of(
+                "UPDATE site_values SET json = x'%s', hash = %d WHERE key = '%s'"
+                        .formatted(HexFormat.of().formatHex(earlier.json), earlier.hash, HistoryLoss.KEY),
                 LOSE_THE_JOBS,
                 "UPDATE shares SET key = 'adc'",
                 "UPDATE shares SET key = CAST(key AS BLOB)",
@@ -179,6 +186,46 @@ class OneDamagedCopyTest {
                 assertThatThrownBy(() -> table.newestOf(new AnalystId("ada"), JobCursor.NEWEST, limit))
                         .isInstanceOf(DamagedLedger.class);
             }
+        }
+    }
+
+    /** With {@code -Dflips=40000}, most bits of the header, the schema and the rows are tried. */
+    @Test
+    void noFlippedBitPassesTheStartAndChangesAnAnswer() throws Exception {
+        Path sound = folder.resolve("backup").resolve(LedgerDatabase.FILE);
+        Backup.take(node.config, sound.getParent(), true);
+        byte[] bytes = Files.readAllBytes(sound);
+        List<Object> answers = answersOf(sound);
+        int[] used = IntStream.range(0, bytes.length)
+                .filter(at -> bytes[at] != 0 || at % 4096 < 128)
+                .toArray();
+        Random random = new Random(1);
+        for (int left = Integer.getInteger("flips", 100); left > 0; left--) {
+            byte[] flipped = bytes.clone();
+            int at = used[random.nextInt(used.length)];
+            flipped[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            Folders.empty(sound.getParent());
+            Files.write(sound, flipped);
+            try {
+                if (DatabaseCheck.beforeServing(sound)) {
+                    assertThat(answersOf(sound)).as("byte %d", at).isEqualTo(answers);
+                }
+            } catch (DamagedLedger _) {
+                // The spare takes its place.
+            }
+        }
+    }
+
+    private List<Object> answersOf(Path database) throws IOException {
+        try (JobTable table = new JobTable(database)) {
+            List<Object> answers = List.of(
+                    table.row(new JobId(small)),
+                    table.row(new JobId(large)),
+                    table.newestOf(new AnalystId("ada"), JobCursor.NEWEST, 10),
+                    table.unfinished(),
+                    table.valuesWithPrefix("").keySet());
+            table.commit(table.lastEntry());
+            return answers;
         }
     }
 

@@ -155,7 +155,7 @@ class StartupCheckTest {
     @Test
     void aDatabaseOfALaterFormatIsNoProofOfDamage() throws IOException {
         try (Database database = Database.toWrite(folder.database())) {
-            new Head(Head.FORMAT + 1, 2, 10, 0, 0, 0, 0, 0, 0).writeTo(database);
+            new Head(Head.FORMAT + 1, 2, 10, 0, 0, 0, 0, 0, 0, 0).writeTo(database);
         }
 
         assertThatThrownBy(() -> check(2, 10)).isInstanceOf(IOException.class);

@@ -204,7 +204,8 @@ public final class KeptSegments {
         }
     }
 
-    private static long endOf(byte[] content) {
+    /** The number after the last line, or 0 if none can be read. */
+    static long endOf(byte[] content) {
         for (byte[] piece : LogFolder.split(content).reversed()) {
             Optional<Line> line = Line.read(piece);
             if (line.isPresent()) {

@@ -55,6 +55,10 @@ final class LogArchive {
         PrivateFolder.forOwnerAndGroup(folder.path());
     }
 
+    LogFolder folder() {
+        return folder;
+    }
+
     void requirePresent() throws IOException {
         if (Files.notExists(marker) || !Arrays.equals(Files.readAllBytes(marker), Files.readAllBytes(markerCopy))) {
             throw new IOException("%s is not the archive that it was. Mount it or, if it was replaced, copy %s to %s"

@@ -30,6 +30,7 @@ public final class LogArchiver implements AutoCloseable {
     private final Reconciliation reconciliation;
     private final List<LogArchive> archives;
     private final KeptSegments kept;
+    private final ArchiveScrub scrub;
     private final LongSupplier nanos;
 
     private volatile Scheduler.Repetition repetition = () -> {};
@@ -48,6 +49,7 @@ public final class LogArchiver implements AutoCloseable {
         this.archives =
                 archives.stream().map(path -> new LogArchive(path, markFolder)).toList();
         this.kept = new KeptSegments(folder, secondCopy, archives, markFolder);
+        this.scrub = new ArchiveScrub(this.archives);
         this.nanos = nanos;
     }
 
@@ -60,7 +62,7 @@ public final class LogArchiver implements AutoCloseable {
         }
     }
 
-    /** Whether the last round missed an archive or left an old segment behind, or this one is stuck. */
+    /** Whether the last round missed an archive or left an old segment behind, an archived one is lost or damaged, or this one is stuck. */
     public boolean failing() {
         return failing
                 || busySince
@@ -95,6 +97,9 @@ public final class LogArchiver implements AutoCloseable {
                 }
                 busySince = Optional.of(nanos.getAsLong());
             }
+            scrub.checkNext(
+                    reconciliation.newestFirst().stream().min(Long::compare).orElse(1L));
+            problem = scrub.problem();
         } catch (IOException e) {
             problem = Optional.of(e.toString());
         } finally {
@@ -106,7 +111,7 @@ public final class LogArchiver implements AutoCloseable {
 
     private void report(Optional<String> problem) {
         if (!failing && !closed && problem.isPresent()) {
-            LOG.error("Old segments stay in the boundary log for now: {}", problem.get());
+            LOG.error("The boundary log is not safely archived: {}", problem.get());
         }
         failing = problem.isPresent();
     }

@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.larkspur.protocol.disk.JsonFile;
 
 /**
- * A line that a coordinator has seen, and that the log was found to lack. It is noted beside the site's other marks, so
+ * A line that a coordinator has seen, and that the log was found to lack, or else the line that recorded its loss. It is noted beside the site's other marks, so
  * that no restart of any node makes the site forget it.
  */
 public final class MissingLine {

@@ -51,10 +51,10 @@ public final class RecordedLoss {
 
     /**
      * @param missing a line that a coordinator has seen
-     * @return the number of the line that was written
+     * @return the line that was written
      * @throws IOException also if nothing is known to be lost
      */
-    public long write(Optional<LogHead> missing, String reason) throws IOException {
+    public LogHead write(Optional<LogHead> missing, String reason) throws IOException {
         try (BoundaryLog log = BoundaryLog.open(
                 site, folders.getFirst().path(), folders.getLast().path())) {
             if (missing.map(log::holds).orElse(true)) {
@@ -67,7 +67,7 @@ public final class RecordedLoss {
     }
 
     /** As {@link #write}, for a caller that has found the loss itself. */
-    public long writeKnown(Optional<LogHead> missing, String reason) throws IOException {
+    public LogHead writeKnown(Optional<LogHead> missing, String reason) throws IOException {
         reconciliation.createFolders();
         LogHead last = reconciliation.lastSoundLine();
         long furthest = Stream.of(Stream.of(last), missing.stream(), reconciliation.seals().stream())
@@ -92,6 +92,6 @@ public final class RecordedLoss {
             Durable.write(folder.file(line.head().seq()), LogFolder.join(List.of(line)));
         }
         reconciliation.splitAtGaps();
-        return line.head().seq();
+        return line.head();
     }
 }

@@ -139,6 +139,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         clock.tick();
+        attempts.served().retry();
         if (isConnected()) {
             admittedAt = clock.nanos();
         }

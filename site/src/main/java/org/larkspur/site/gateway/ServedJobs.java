@@ -9,10 +9,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
@@ -28,10 +31,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The jobs that each version served while it was current. An old version serves only those again, or analysts could subtract
  * one version from another at will. A version has a folder, each analyst's script and arguments a file, and each job a line.
- * A line is synced while the job's first step is on its way. One that cannot be written costs a repeat, and never admits one.
+ * A line is synced while the job's first step is on its way. One that cannot be written is kept until the disk has room.
  */
 final class ServedJobs {
     private static final Logger LOG = LoggerFactory.getLogger(ServedJobs.class);
+
+    private static final int MOST_UNWRITTEN = 20_000;
 
     /** A file system merges the syncs that come at once, so a burst of jobs does not wait for one after another. */
     private static final Executor SYNCERS = Executors.newFixedThreadPool(
@@ -44,7 +49,11 @@ final class ServedJobs {
         }
     }
 
+    private record Note(Path file, Job job) {}
+
     private final Path folder;
+    private final Queue<Note> unwritten = new LinkedBlockingQueue<>(MOST_UNWRITTEN);
+    private final AtomicBoolean retrying = new AtomicBoolean();
     private final Map<JobId, CompletableFuture<Void>> syncing = new ConcurrentHashMap<>();
 
     ServedJobs(Path markFolder) {
@@ -52,16 +61,42 @@ final class ServedJobs {
     }
 
     void note(DataVersion version, AnalystId analyst, JobScript script, Job job) {
-        Path file = fileOf(version, analyst, script);
+        Note note = new Note(fileOf(version, analyst, script), job);
         try {
-            Durable.createFolder(file.getParent());
-            Files.writeString(file, job.line(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-            CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> sync(file, job), SYNCERS);
-            syncing.put(job.id(), synced);
-            var _ = synced.whenComplete((_, _) -> syncing.remove(job.id(), synced));
+            write(note);
         } catch (IOException e) {
-            LOG.warn("job {}: it cannot be repeated after the next publication: {}", job.id(), e.toString());
+            LOG.warn(
+                    unwritten.offer(note)
+                            ? "job {}: it cannot be noted for now: {}"
+                            : "job {}: it cannot be repeated after the next publication: {}",
+                    job.id(),
+                    e.toString());
         }
+    }
+
+    /** Tries again the lines that could not be written. Waits for no disk. */
+    void retry() {
+        if (!unwritten.isEmpty() && retrying.compareAndSet(false, true)) {
+            SYNCERS.execute(() -> {
+                try {
+                    for (; !unwritten.isEmpty(); unwritten.remove()) {
+                        write(unwritten.element());
+                    }
+                } catch (IOException e) {
+                    LOG.debug("Jobs still cannot be noted", e);
+                } finally {
+                    retrying.set(false);
+                }
+            });
+        }
+    }
+
+    private void write(Note note) throws IOException {
+        Durable.createFolder(note.file().getParent());
+        Files.writeString(note.file(), note.job().line(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> sync(note.file(), note.job()), SYNCERS);
+        syncing.put(note.job().id(), synced);
+        var _ = synced.whenComplete((_, _) -> syncing.remove(note.job().id(), synced));
     }
 
     /** Returns once the job's line, if it has one, would outlast a loss of power. */

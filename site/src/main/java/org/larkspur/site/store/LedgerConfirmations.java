@@ -45,9 +45,13 @@ public final class LedgerConfirmations {
         notifyAll();
     }
 
+    synchronized boolean has(DataVersion version) {
+        return recordedVersion.equals(Optional.of(version));
+    }
+
     /** @return whether the ledger has that version by then */
     public boolean await(DataVersion version, Duration time) throws InterruptedIOException {
-        return awaitUntil(() -> recordedVersion.equals(Optional.of(version)), time);
+        return awaitUntil(() -> has(version), time);
     }
 
     /** Returns once the site may serve these datasets. The proposal stands until {@link #endProposal}, even if this throws. */

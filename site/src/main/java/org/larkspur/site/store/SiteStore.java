@@ -117,6 +117,9 @@ public final class SiteStore implements AutoCloseable {
             throw archive.noSoundList();
         }
         files.setRivalsAside();
+        if (!files.wasOnStateDisk()) {
+            directory.spareAllBut(archive.history(), restorer::listOf);
+        }
         files.seen().forEach(missed::compareWith);
         if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
             try {
@@ -344,7 +347,9 @@ public final class SiteStore implements AutoCloseable {
                 catchUp();
                 if (behind().isEmpty()) {
                     files.mend();
-                    recorder.tidy(versions.retireOld());
+                    boolean released = ledger.has(current().version())
+                            && directory.spared().release();
+                    recorder.tidy(versions.retireOld() || released);
                 }
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);

@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.protocol.disk.Durable;
@@ -31,6 +33,7 @@ final class TableDirectory implements AutoCloseable {
     private final Path tables;
     private final Path lists;
     private final Path drafts;
+    private final SparedFiles spared;
     private final long secretMark;
     private final Map<SegmentId, TableFile> mapped = new ConcurrentHashMap<>();
     private final Map<TableId, SegmentList> listed = new ConcurrentHashMap<>();
@@ -42,6 +45,7 @@ final class TableDirectory implements AutoCloseable {
         this.tables = folder.resolve("tables");
         this.lists = folder.resolve("lists");
         this.drafts = folder.resolve("drafts");
+        this.spared = new SparedFiles(folder);
         this.secretMark = KeyTally.markOf(keySecret);
         deleteDrafts(folder);
     }
@@ -139,7 +143,32 @@ final class TableDirectory implements AutoCloseable {
         listed.put(list.id(), list);
     }
 
-    /** Deletes all else, drafts included. */
+    /** Spares every segment and list but those of these tables. */
+    void spareAllBut(List<Publication.Part> parts, Function<TableId, Optional<SegmentList>> listOf) throws IOException {
+        Set<Path> others = new HashSet<>();
+        for (Path folder : List.of(tables, lists)) {
+            if (Files.isDirectory(folder)) {
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.{table,segments}")) {
+                    files.forEach(others::add);
+                }
+            }
+        }
+        for (Publication.Part part : parts) {
+            others.remove(pathOf(part.table()));
+            others.remove(pathOf(new SegmentId(part.alias())));
+            listOf.apply(part.table())
+                    .orElse(SegmentList.EMPTY)
+                    .segments()
+                    .forEach(segment -> others.remove(pathOf(segment.id())));
+        }
+        spared.add(others);
+    }
+
+    SparedFiles spared() {
+        return spared;
+    }
+
+    /** Deletes all else that is not spared, drafts included. */
     void keepOnly(List<Publication.Part> parts, Collection<SegmentList> wanted) throws IOException {
         Set<SegmentId> segments = new HashSet<>();
         wanted.forEach(list -> list.segments().forEach(segment -> segments.add(segment.id())));
@@ -155,8 +184,10 @@ final class TableDirectory implements AutoCloseable {
         Set<Path> kept = new HashSet<>(Set.of(recordIn(lists.getParent())));
         ids.forEach(id -> kept.add(pathOf(id)));
         parts.forEach(part -> kept.add(schema(part.schema())));
+        segments.forEach(id -> kept.add(pathOf(id)));
+        kept.addAll(spared.all());
         OrphanedFiles.delete(lists, kept);
-        OrphanedFiles.delete(tables, segments.stream().map(this::pathOf).collect(Collectors.toSet()));
+        OrphanedFiles.delete(tables, kept);
         OrphanedFiles.delete(drafts, Set.of());
     }
 

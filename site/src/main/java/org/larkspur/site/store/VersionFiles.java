@@ -36,6 +36,7 @@ public final class VersionFiles {
     private final Path history;
     private final Path stateCopy;
     private final List<Path> witnesses;
+    private final boolean wasOnStateDisk;
     private final Set<Path> unwritable = new HashSet<>();
     private final List<NumberedVersion> seen = new ArrayList<>();
     private final List<VersionRecord> rivals = new ArrayList<>();
@@ -51,7 +52,7 @@ public final class VersionFiles {
 
         List<VersionRecord> sound = read(List.of(list, history), VersionRecord.class);
         boolean onMarkDisk = !sound.isEmpty();
-        sound.addAll(read(List.of(stateCopy), VersionRecord.class));
+        wasOnStateDisk = sound.addAll(read(List.of(stateCopy), VersionRecord.class));
         record = merged(sound);
         for (VersionRecord copy : sound) {
             seen.add(copy.served());
@@ -74,6 +75,10 @@ public final class VersionFiles {
     public static void create(Path archiveFolder, List<Publication> publications, List<Publication.Part> tables)
             throws IOException {
         NumberedVersion first = new NumberedVersion(1, publications.getLast().version(), Map.of());
+        List<String> earlier = publications.reversed().stream()
+                .skip(1)
+                .map(old -> old.version().name())
+                .toList();
         Durable.write(
                 archiveFolder.resolve(HISTORY),
                 CheckedJson.encode(new VersionRecord(
@@ -89,6 +94,11 @@ public final class VersionFiles {
 
     VersionRecord record() {
         return record;
+    }
+
+    /** If not, that disk may have tables of a later publication than any of the files showed at the start. */
+    boolean wasOnStateDisk() {
+        return wasOnStateDisk;
     }
 
     /** The publications that any of the files showed at the start. */

@@ -44,6 +44,9 @@ record VersionRecord(
 
     private static final int PUBLICATIONS_REMEMBERED = 1000;
 
+    /** What the ledger has until it has heard a site that numbers its publications. */
+    private static final long UNNUMBERED = 0;
+
     VersionRecord {
         lastServed = Objects.requireNonNullElse(lastServed, List.of());
     }
@@ -51,7 +54,11 @@ record VersionRecord(
     /** Whether the latest publication is that one, or came after it. */
     boolean follows(NumberedVersion seen) {
         long back = latest.number() - seen.number();
-        if (back <= 0) {
+        if (seen.number() == UNNUMBERED) {
+            return publications.stream().anyMatch(own -> own.version().equals(seen.version()))
+                    || latestAndEarlier(Long.MAX_VALUE).stream()
+                            .anyMatch(own -> own.startsWith(seen.version().name()));
+        } else if (back <= 0) {
             return back == 0 && latest.hasContentOf(seen);
         } else if (back > earlier.size()) {
             return true;
@@ -89,7 +96,10 @@ record VersionRecord(
     VersionRecord superseding(NumberedVersion seen) {
         long number = Math.max(latest.number(), seen.number()) + 1;
         // The numbers that it used while it was behind may belong to other publications, which it lacks too.
-        List<String> since = latestAndEarlier(number - 1 - seen.number());
+        List<String> since = new ArrayList<>(latestAndEarlier(number - 1 - seen.number()));
+        if (seen.number() == UNNUMBERED) {
+            since.add(seen.version().name());
+        }
         return new VersionRecord(
                 new NumberedVersion(number, latest.version(), latest.rows(), latest.schemas()),
                 since,

@@ -383,6 +383,32 @@ class LogArchiverTest {
         assertArchivedAndRestartable();
     }
 
+    @Test
+    void aSegmentThatAnArchiveLosesIsCopiedFromTheOtherOrElseReported() throws IOException {
+        LogArchiver archiver = archive();
+        List<Path> files = new LogFolder(archive).files();
+        Runnable wholeTurn = () -> files.forEach(_ -> archiver.archiveOldSegments());
+
+        Files.writeString(files.get(1), "damaged");
+        wholeTurn.run();
+        assertThat(archiver.failing()).isTrue();
+
+        Files.delete(files.get(1));
+        wholeTurn.run();
+        assertThat(archiver.failing()).isFalse();
+        assertThat(audit(first, archive).problems()).isEmpty();
+
+        Files.delete(files.getFirst());
+        wholeTurn.run();
+        assertThat(files.getFirst()).as("an old year that was deleted").doesNotExist();
+        assertThat(archiver.failing()).isFalse();
+
+        Files.delete(files.getLast());
+        Files.delete(secondArchive.resolve(files.getLast().getFileName()));
+        wholeTurn.run();
+        assertThat(archiver.failing()).isTrue();
+    }
+
     private void assertArchivedAndRestartable() throws IOException {
         assertThat(new LogFolder(first).files()).hasSize(2);
         assertThat(new LogFolder(second).files()).hasSize(2);

@@ -25,6 +25,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.store.Publication;
 import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
@@ -307,6 +308,44 @@ class StoreMigrationTest {
         try (SiteStore store = open()) {
             store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of()));
             assertThat(store.behind()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMarkDiskThatIsOldOrLostAtTheFirstStartCostsNoTable(boolean lost) throws IOException {
+        unpack(5);
+        if (lost) {
+            delete("marks/.*");
+            Files.writeString(root.resolve("source/loans.csv"), "other\n" + "1\n".repeat(100));
+            delete("source/(?!loans\\.csv).*");
+        } else {
+            Path list = root.resolve("marks/publications.json");
+            List<Publication> first = JsonFile.read(list, NumberPublications.Index.class)
+                    .publications()
+                    .subList(0, 1);
+            JsonFile.write(list, new NumberPublications.Index(5, first));
+            JsonFile.write(
+                    root.resolve("marks/history.json"),
+                    new NumberPublications.History(5, first.getFirst().parts()));
+        }
+        List<Path> tables = files("state/.*\\.(table|segments)");
+        NumberedVersion confirmed = new NumberedVersion(0, versions().getLast(), Map.of());
+
+        open().close();
+        try (SiteStore store = open()) {
+            store.upkeep(0);
+            store.compareWith(confirmed);
+            assertThat(store.behind()).isPresent();
+            assertThat(tables).allMatch(Files::exists);
+
+            Files.createFile(root.resolve("marks/accept-loss-of-" + confirmed.version()));
+            store.upkeep(0);
+            store.compareWith(confirmed);
+            assertThat(store.behind()).isEmpty();
+            store.ledger().recorded(store.current().version(), 0);
+            store.upkeep(0);
+            assertThat(tables).anyMatch(Files::notExists);
         }
     }
 
