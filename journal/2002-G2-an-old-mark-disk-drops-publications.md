@@ -24,4 +24,4 @@ After a whole machine was restored, the site's older announcement replaced the l
 Refusing every publication while no leader answers: an owner could not correct data during an outage.
 
 **What remains.** If all of a site's disks go back to before a publication that no coordinator heard of, no witness is left. The command says so when it returns in that state.
-A ledger that has not yet heard the site since the upgrade has no number for it. A partner's record of served ranges is on the mark disk alone, and an old one goes unnoticed.
+A partner's record of served ranges is on the mark disk alone, and an old one goes unnoticed.

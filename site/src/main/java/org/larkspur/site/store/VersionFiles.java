@@ -82,7 +82,7 @@ public final class VersionFiles {
         Durable.write(
                 archiveFolder.resolve(HISTORY),
                 CheckedJson.encode(new VersionRecord(
-                        first, List.of(), List.of(), List.of(), publications, tables, List.of(), List.of())));
+                        first, earlier, List.of(), List.of(), publications, tables, List.of(), List.of())));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {

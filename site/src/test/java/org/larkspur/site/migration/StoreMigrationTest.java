@@ -255,7 +255,11 @@ class StoreMigrationTest {
         }
 
         Files.write(loans, lines);
-        open().close();
+        try (SiteStore store = open()) {
+            assertThat(files("state/tables/.*")).containsAll(tables);
+            store.ledger().recorded(store.current().version(), 0);
+            store.upkeep(0);
+        }
         assertThat(files("state/tables/.*")).doesNotContainAnyElementsOf(tables);
     }
 
