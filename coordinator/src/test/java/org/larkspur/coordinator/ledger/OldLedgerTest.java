@@ -21,6 +21,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
+import org.larkspur.testing.KnownIssue;
 
 /** Every disk of every coordinator is put back, so that only the sites know better. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -104,6 +105,20 @@ class OldLedgerTest {
                 .hasMessageContaining("out of date");
         assertThat(witnesses.requireCurrent(own, Map.of(NORTH, saw(own), SOUTH, Optional.empty()), 2 * hour))
                 .isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            value = "G4: an old ledger passes while every site that saw a later one is down",
+            symptom = "to raise a throwable")
+    void aSiteThatWasDownSinceTheSnapshotDoesNotSpeakForTheOthers() {
+        SiteWitnesses witnesses = new SiteWitnesses(folder);
+        Map<SiteId, Optional<SiteReport>> reports =
+                Map.of(NORTH, saw(new LedgerProgress(7, 3)), SOUTH, Optional.empty());
+        for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
+            assertThatThrownBy(() -> witnesses.requireCurrent(new LedgerProgress(7, 20), reports, now))
+                    .isInstanceOf(IOException.class);
+        }
     }
 
     private Path snapshotOf(Node node) {
