@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.protocol.disk.Durable;
@@ -31,9 +33,11 @@ final class TableDirectory implements AutoCloseable {
     private final Path tables;
     private final Path lists;
     private final Path drafts;
+    private final SparedFiles spared;
     private final long secretMark;
     private final Map<SegmentId, TableFile> mapped = new ConcurrentHashMap<>();
     private final Map<TableId, SegmentList> listed = new ConcurrentHashMap<>();
+
     private final Deque<Dropped> dropped = new ArrayDeque<>();
     private final FileChecks checks = new FileChecks();
 
@@ -41,6 +45,7 @@ final class TableDirectory implements AutoCloseable {
         this.tables = folder.resolve("tables");
         this.lists = folder.resolve("lists");
         this.drafts = folder.resolve("drafts");
+        this.spared = new SparedFiles(folder);
         this.secretMark = KeyTally.markOf(keySecret);
         deleteDrafts(folder);
     }
@@ -59,9 +64,14 @@ final class TableDirectory implements AutoCloseable {
         return lists.resolve(name + ".schema");
     }
 
-    /** Empty unless the segment is here, whole. */
+    /** Maps the segment without reading its blocks, if it is here with a sound footer. */
+    void mapUnread(SegmentId id) {
+        mapped.computeIfAbsent(id, _ -> mapIfSound(id, false));
+    }
+
+    /** Empty unless the segment is here, and either whole or {@linkplain #mapUnread not yet read}. */
     Optional<TableFile> find(SegmentId id) {
-        return Optional.ofNullable(mapped.computeIfAbsent(id, this::mapIfSound));
+        return Optional.ofNullable(mapped.computeIfAbsent(id, _ -> mapIfSound(id, true)));
     }
 
     /** Empty unless all the segments are here, whole. */
@@ -113,13 +123,17 @@ final class TableDirectory implements AutoCloseable {
 
     /** Syncing is not needed for safety. It is done so that the writing does not hold up the boundary log's syncs later. */
     void install(TableDraft draft, SegmentId id) throws IOException {
-        if (!mapped.containsKey(id)) {
-            Files.createDirectories(tables);
-            Durable.sync(draft.cells(id));
-            Files.move(draft.cells(id), pathOf(id), StandardCopyOption.ATOMIC_MOVE);
-            if (find(id).isEmpty()) {
-                throw new IOException(pathOf(id) + " did not read back as it was written");
-            }
+        TableFile present = mapped.get(id);
+        if (present != null && present.isWhole()) {
+            return;
+        }
+        Files.createDirectories(tables);
+        Durable.sync(draft.cells(id));
+        Files.move(draft.cells(id), pathOf(id), StandardCopyOption.ATOMIC_MOVE);
+        if (present != null) {
+            throw new IOException(pathOf(id) + " was damaged, and has been replaced. Try again once the site is ready");
+        } else if (find(id).isEmpty()) {
+            throw new IOException(pathOf(id) + " did not read back as it was written");
         }
     }
 
@@ -129,7 +143,32 @@ final class TableDirectory implements AutoCloseable {
         listed.put(list.id(), list);
     }
 
-    /** Deletes all else, drafts included. */
+    /** Spares every segment and list but those of these tables. */
+    void spareAllBut(List<Publication.Part> parts, Function<TableId, Optional<SegmentList>> listOf) throws IOException {
+        Set<Path> others = new HashSet<>();
+        for (Path folder : List.of(tables, lists)) {
+            if (Files.isDirectory(folder)) {
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.{table,segments}")) {
+                    files.forEach(others::add);
+                }
+            }
+        }
+        for (Publication.Part part : parts) {
+            others.remove(pathOf(part.table()));
+            others.remove(pathOf(new SegmentId(part.alias())));
+            listOf.apply(part.table())
+                    .orElse(SegmentList.EMPTY)
+                    .segments()
+                    .forEach(segment -> others.remove(pathOf(segment.id())));
+        }
+        spared.add(others);
+    }
+
+    SparedFiles spared() {
+        return spared;
+    }
+
+    /** Deletes all else that is not spared, drafts included. */
     void keepOnly(List<Publication.Part> parts, Collection<SegmentList> wanted) throws IOException {
         Set<SegmentId> segments = new HashSet<>();
         wanted.forEach(list -> list.segments().forEach(segment -> segments.add(segment.id())));
@@ -145,8 +184,10 @@ final class TableDirectory implements AutoCloseable {
         Set<Path> kept = new HashSet<>(Set.of(recordIn(lists.getParent())));
         ids.forEach(id -> kept.add(pathOf(id)));
         parts.forEach(part -> kept.add(schema(part.schema())));
+        segments.forEach(id -> kept.add(pathOf(id)));
+        kept.addAll(spared.all());
         OrphanedFiles.delete(lists, kept);
-        OrphanedFiles.delete(tables, segments.stream().map(this::pathOf).collect(Collectors.toSet()));
+        OrphanedFiles.delete(tables, kept);
         OrphanedFiles.delete(drafts, Set.of());
     }
 
@@ -170,17 +211,16 @@ final class TableDirectory implements AutoCloseable {
         mapped.clear();
     }
 
-    private TableFile mapIfSound(SegmentId id) {
+    private TableFile mapIfSound(SegmentId id, boolean readingAll) {
         TableFile file = TableFile.map(pathOf(id)).orElse(null);
         if (file == null) {
             return null;
         }
-        if (file.footer().id().equals(id) && file.footer().secretMark() == secretMark) {
-            file.checkAll();
-            if (!file.corrupt()) {
-                checks.add(file);
-                return file;
-            }
+        if (file.footer().id().equals(id)
+                && file.footer().secretMark() == secretMark
+                && (!readingAll || file.isWhole())) {
+            checks.add(file);
+            return file;
         }
         file.close();
         return null;
