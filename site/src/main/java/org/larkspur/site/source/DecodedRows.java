@@ -1,10 +1,12 @@
 package org.larkspur.site.source;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -17,12 +19,19 @@ final class DecodedRows implements RowSource {
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
     private final boolean hasKinds;
+
+    /** By column, the spellings of the rare values that no cell has had yet. Decoders on any thread strike them off. */
+    private final Map<String, Set<String>> unmet = new HashMap<>();
+
+    private final Map<String, Set<String>> rareAsListed;
+
     private FormatSurvey survey;
 
     DecodedRows(FormatReader reader, SchemaFile agreed) throws ImportException {
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
         this.skip = agreed.skip();
+        this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
                 agreed.rare(),
@@ -81,6 +90,21 @@ final class DecodedRows implements RowSource {
         }
     }
 
+    @Override
+    public Map<String, Set<String>> absentRareValues() {
+        ColumnNames names = new ColumnNames(columns());
+        Map<String, Set<String>> absent = new HashMap<>();
+        rareAsListed.forEach((column, values) -> {
+            Set<String> left = unmet.get(names.match(List.of(column)).getFirst());
+            absent.put(
+                    column,
+                    values.stream()
+                            .filter(value -> left == null || left.contains(Spelling.of(value)))
+                            .collect(Collectors.toSet()));
+        });
+        return absent;
+    }
+
     private FormatSurvey survey() throws IOException {
         if (survey == null) {
             survey = FormatSurvey.of(reader, schema.columns(), skip);
@@ -94,7 +118,24 @@ final class DecodedRows implements RowSource {
         listed.addAll(column.levels());
         Set<String> levels = column.levels().stream().map(String::strip).collect(Collectors.toSet());
         listed.removeIf(value -> levels.contains(ParquetReader.unescaped(value.strip())));
+        FormatReader.Decoder decoder = Decoders.of(column, rare, reader, format);
+        boolean hasRare = column.kind() == Column.Kind.TEXT && !rare.isEmpty();
         return new FormatReader.Field(
-                column.name(), column.kind(), listed, levels, Decoders.of(column, rare, reader, format));
+                column.name(), column.kind(), listed, levels, hasRare ? notingRare(column, decoder) : decoder);
+    }
+
+    private FormatReader.Decoder notingRare(Column column, FormatReader.Decoder decoder) {
+        Set<String> left = rareValues.get(column.name()).stream()
+                .map(Spelling::of)
+                .collect(Collectors.toCollection(ConcurrentHashMap::newKeySet));
+        unmet.put(column.name(), left);
+        double other = column.levels().indexOf(SchemaFile.OTHER) + 1.0;
+        return text -> {
+            double code = decoder.decode(text);
+            if (code == other) {
+                left.remove(Spelling.of(text));
+            }
+            return code;
+        };
     }
 }

@@ -3,6 +3,7 @@ package org.larkspur.site.source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.algebra.catalog.Schema;
 
 /** A dataset's rows, in any order. They may be asked for more than once. */
@@ -35,6 +36,11 @@ public interface RowSource {
      */
     default boolean showsDecimalCommaAmongCommas() throws IOException {
         return false;
+    }
+
+    /** Once the rows have been sent: by column, the values that are listed as rare and that no row has. */
+    default Map<String, Set<String>> absentRareValues() {
+        return Map.of();
     }
 
     void sendTo(Sink sink) throws IOException;

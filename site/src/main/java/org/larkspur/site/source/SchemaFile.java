@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
@@ -179,6 +182,20 @@ public record SchemaFile(
 
     SchemaFile withRare(Map<String, Set<String>> values) {
         return new SchemaFile(columns, skip, values, usualOrder, format);
+    }
+
+    /** Forgets these rare values, but for {@link #ANY} and those like NA, which say how to read a file and are no borrower's own. */
+    public SchemaFile withoutRare(Map<String, Set<String>> gone) {
+        Map<String, Set<String>> kept = new TreeMap<>();
+        rare.forEach((column, values) -> kept.put(
+                column,
+                values.stream()
+                        .filter(value -> !gone.getOrDefault(column, Set.of()).contains(value)
+                                || value.equals(ANY)
+                                || Decoders.isMissing(value, Column.Kind.TEXT))
+                        .collect(Collectors.toCollection(TreeSet::new))));
+        kept.values().removeIf(Set::isEmpty);
+        return withRare(kept);
     }
 
     public SchemaFile withFormat(Format own) {

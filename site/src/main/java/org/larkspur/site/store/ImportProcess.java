@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
@@ -27,7 +28,11 @@ public final class ImportProcess {
 
     record Task(Path source, Path schema, TableDraft draft) {}
 
-    record Written(TableId table, Map<String, String> currencies, boolean keepsDecimalComma) {}
+    record Written(
+            TableId table,
+            Map<String, String> currencies,
+            boolean keepsDecimalComma,
+            Map<String, Set<String>> absentRareValues) {}
 
     /** @return each task's table, in order */
     static List<Written> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
@@ -76,8 +81,11 @@ public final class ImportProcess {
                         Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN
-                        + json.writeValueAsString(
-                                new Written(table, source.currencies(), source.showsDecimalCommaAmongCommas())));
+                        + json.writeValueAsString(new Written(
+                                table,
+                                source.currencies(),
+                                source.showsDecimalCommaAmongCommas(),
+                                source.absentRareValues())));
             }
         } catch (ImportException e) {
             reports.println(REFUSED + e.getMessage().replaceAll("\\R", " "));

@@ -284,7 +284,7 @@ public final class SiteStore implements AutoCloseable {
             Map<DatasetName, Long> read = new HashMap<>();
             Delivery delivery = (reader, appended) -> {
                 List<Part> parts = stamps.requireUnchanged(
-                        append.isPresent() ? appender.read(folder, served) : reader.next(folder));
+                        append.isPresent() ? appender.read(folder, served) : reader.next(folder, drops));
                 parts.forEach(part ->
                         read.put(part.dataset(), directory.table(part.table()).rows()));
                 return append.isPresent() ? appender.append(sources, parts, served, append.get(), appended) : parts;

@@ -30,12 +30,13 @@ final class TableImporter {
 
     /** A dataset with a duplicate key is taken in, so that the site can start. An append checks the keys itself. */
     List<Part> first(Path folder) throws IOException {
-        return read(originsIn(folder));
+        return read(originsIn(folder), false);
     }
 
-    List<Part> next(Path folder) throws IOException {
+    /** A publication that may drop rows may be an erasure, so it keeps only the rare values that its own rows have. */
+    List<Part> next(Path folder, DroppedRows drops) throws IOException {
         List<Origin> origins = originsIn(folder);
-        List<Part> parts = read(origins);
+        List<Part> parts = read(origins, drops == DroppedRows.ALLOW);
         for (int i = 0; i < parts.size(); i++) {
             if (hasDuplicateKey(parts.get(i))) {
                 throw duplicateKey().in(origins.get(i).source());
@@ -108,7 +109,7 @@ final class TableImporter {
                 .keepingOrder(tableOf(served.get()).schema().names());
     }
 
-    private List<Part> read(List<Origin> origins) throws IOException {
+    private List<Part> read(List<Origin> origins, boolean forgetsAbsent) throws IOException {
         List<ImportProcess.Written> tables = draft(origins);
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
@@ -116,9 +117,11 @@ final class TableImporter {
             ImportProcess.Written written = tables.get(i);
             install(origin.draft(), written.table(), SegmentList.EMPTY);
             String schema = origin.schema();
-            if (written.keepsDecimalComma()) {
-                SchemaFile given = SchemaFile.read(archive.schema(schema), SchemaFile.NONE);
-                schema = archive.keepSchema(given.withDecimalComma().json());
+            if (written.keepsDecimalComma() || forgetsAbsent) {
+                SchemaFile kept = SchemaFile.read(archive.schema(schema), SchemaFile.NONE);
+                kept = written.keepsDecimalComma() ? kept.withDecimalComma() : kept;
+                kept = forgetsAbsent ? kept.withoutRare(written.absentRareValues()) : kept;
+                schema = archive.keepSchema(kept.json());
             }
             parts.add(new Part(origin.dataset(), written.table(), schema, written.currencies()));
         }

@@ -13,8 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
@@ -96,8 +94,7 @@ public final class VersionArchive {
                 return "";
             }
             SchemaFile kept = SchemaFile.read(schema(part.schema()), SchemaFile.NONE);
-            Map<String, Set<String>> rare = new TreeMap<>();
-            kept.rare().forEach((column, values) -> rare.put(column, new TreeSet<>(values)));
+            Map<String, Set<String>> rare = kept.withoutRare(kept.rare()).rare();
             text.append(Sha256.hex(new SchemaFile(
                             kept.columns(),
                             kept.skip(),

@@ -1,6 +1,7 @@
 package org.larkspur.site.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.source.Export.lines;
 import static org.larkspur.site.source.Export.parquet;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.testing.KnownIssue;
 
 /** Numbers, dates and levels, however they are spelt. */
 class CellsTest {
@@ -207,6 +209,15 @@ class CellsTest {
                                 Path.of("src/test/resources/parquet/split-decimals.parquet"), SchemaFile.NONE)
                         .sendTo((_, _, _) -> {}))
                 .hasMessageContaining("column 'x' has the encoding BYTE_STREAM_SPLIT");
+    }
+
+    @Test
+    @KnownIssue(value = "K47: Parquet decimals in BYTE_STREAM_SPLIT are refused", symptom = "BYTE_STREAM_SPLIT")
+    void splitDecimalsAreRead() {
+        assertThatCode(() -> SourceFiles.open(
+                                Path.of("src/test/resources/parquet/split-decimals.parquet"), SchemaFile.NONE)
+                        .sendTo((_, _, _) -> {}))
+                .doesNotThrowAnyException();
     }
 
     private Export drafted(String... cells) throws IOException {

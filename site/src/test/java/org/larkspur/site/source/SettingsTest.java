@@ -18,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Currencies;
+import org.larkspur.testing.KnownIssue;
 
 /** A setting applies or is an error, and only a setting speaks for another column. */
 class SettingsTest {
@@ -185,5 +187,23 @@ class SettingsTest {
                 .get()
                 .asString()
                 .contains("'delay'", "north", "south");
+    }
+
+    @Test
+    @KnownIssue(value = "K2: plain numbers are pooled with any currency", symptom = "a conflict of currencies")
+    void plainNumbersAreNotPooledWithACurrency() {
+        Currencies units = new Currencies();
+        assertThat(units.conflictWith("north", Map.of()).or(() -> units.conflictWith("south", Map.of("amount", "SEK"))))
+                .as("a conflict of currencies")
+                .isPresent();
+    }
+
+    @Test
+    @KnownIssue(value = "K16: a spreadsheet's serial dates are drafted as numbers", symptom = "the drafted kind")
+    void aSerialDateIsNoNumber() throws IOException {
+        write(folder.resolve("loans.csv"), Export.lines("key,opened", 60, i -> i + "," + (45_292 + i)));
+        assertThat(Export.drafted(folder).columns().getFirst().kind())
+                .as("the drafted kind")
+                .isEqualTo(Column.Kind.DATE);
     }
 }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.site.source.SchemaFile;
 
 class DroppedRowsTest {
     @TempDir
@@ -78,6 +82,25 @@ class DroppedRowsTest {
                     .contains("0 dropped, 0 added");
             assertThat(store.append(loans("key,n,a,b", 1000, 2000, "1,1,")).summary())
                     .contains("1,000 added", "Warning: column 'b'");
+        }
+    }
+
+    @Test
+    void aRareValueGoesWithTheLastRowThatHasIt() throws IOException {
+        Path folder = loans("key,employer", 1, 100, "Corner  Bakery");
+        Files.writeString(folder.resolve("loans.csv"), "0,Quillfeather\n", StandardOpenOption.APPEND);
+        Column employer = new Column("employer", Column.Kind.TEXT, List.of("Rail", "(other)"));
+        new SchemaFile(List.of(employer), null, Map.of("EMPLOYER", Set.of("Quillfeather", "Corner Bakery")), null)
+                .saveIn(folder, "loans");
+        try (SiteStore store = open(folder)) {
+            store.publishAndReport(loans("key,employer", 1, 200, "Corner  Bakery"), DroppedRows.ALLOW);
+            Files.delete(folder.resolve("loans.rare.json"));
+            store.append(loans("key,employer", 200, 300, "Corner Bakery"));
+            VersionArchive archive = new Disks(root).archive();
+            assertThat(archive.schema(archive.history().getFirst().schema()))
+                    .content()
+                    .contains("Corner Bakery")
+                    .doesNotContain("Quillfeather");
         }
     }
 

@@ -1,0 +1,31 @@
+"""An erasure, done as the manual says, leaves the borrower's text on neither of a site's disks."""
+
+import json
+import time
+
+import numpy as np
+import pandas as pd
+
+from ...harness.cluster import eventually, running_cluster
+
+RARE_EMPLOYER = "Quillfeather Dental Surgery"
+
+
+def test_an_erased_borrowers_rare_value_is_in_no_file(tmp_path):
+    book = pd.DataFrame({"income": np.random.default_rng(3).uniform(2e4, 9e4, 2200), "employer": ["Rail", "Mill"] * 1100})
+    book.loc[777, "employer"] = RARE_EMPLOYER
+    for folder, rows in (tmp_path / "data" / "north", book[:2000]), (tmp_path / "next", book.drop(index=777)):
+        folder.mkdir(parents=True)
+        rows.to_csv(folder / "loans.csv", index_label="key")
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as cluster:
+        site = cluster.folder / "nodes" / "north"
+
+        cluster.command("publish", "--allow-dropped-rows", "north", tmp_path / "next")
+        (site / "policy.json").write_text(json.dumps(json.loads((site / "policy.json").read_text()) | {"kept_versions": 0}))
+        listed = site / "marks" / "store" / "publications.json"
+        eventually(lambda: len(json.loads(listed.read_text())["publications"]) == 1, 185, "the old version to go")
+        time.sleep(5)
+
+    files = [file for folder in ("state", "marks") for file in (site / folder).rglob("*") if file.is_file()]
+    left = [file.name for file in files if RARE_EMPLOYER.encode() in file.read_bytes()]
+    assert not left, f"the erased borrower's employer is in {left}"
