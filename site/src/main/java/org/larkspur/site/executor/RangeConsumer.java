@@ -163,6 +163,7 @@ final class RangeConsumer implements Shardable<CellWidths[]> {
                 }
                 boolean ran = false;
                 for (int first = 0; first < tile.count(); first += CheckGroup.ROWS_AT_ONCE) {
+                    tile.checkCancelled();
                     int rows = Math.min(CheckGroup.ROWS_AT_ONCE, tile.count() - first);
                     if (!bounded || mayHaveAKink(coarse.roots(coarseFrame, first, rows))) {
                         if (!ran) {

@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** The consumers of one cohort, on one thread. A consumer's failure ends its own task only. */
 final class Group {
+    private static final Step DROPPED = _ -> {};
+
     private final Tile tile;
     private final Step[] steps;
     private final ScanTask[] owners;
@@ -70,11 +72,13 @@ final class Group {
         try {
             if (!slot.task().failed()) {
                 allRows.selectAll();
+                allRows.showTo(slot.task());
                 slot.surveyor().survey(allRows, firstWord, bits);
             }
         } catch (RuntimeException | Error e) {
             drop(slot.task(), e);
         }
+        allRows.showTo(null);
     }
 
     void runSteps() {
@@ -83,11 +87,16 @@ final class Group {
         }
         for (int i = 0; i < steps.length; i++) {
             try {
-                steps[i].run(tile);
+                if (steps[i] != DROPPED) {
+                    tile.showTo(owners[i]);
+                    tile.checkCancelled();
+                    steps[i].run(tile);
+                }
             } catch (RuntimeException | Error e) {
                 drop(owners[i], e);
             }
         }
+        tile.showTo(null);
     }
 
     /** Its products and sums go on until the block ends, in arrays that nobody will read. */
@@ -95,7 +104,7 @@ final class Group {
         task.fail(cause);
         for (int i = 0; i < steps.length; i++) {
             if (owners[i] == task) {
-                steps[i] = _ -> {};
+                steps[i] = DROPPED;
             }
         }
     }

@@ -38,6 +38,7 @@ final class PerturbedSteps {
     static Step sums(Perturbation how, double[] in, Matrix weights, double[] out) {
         return tile -> {
             for (int row = 0; row < tile.count(); row++) {
+                tile.checkCancelled();
                 for (int col = 0; col < weights.cols(); col++) {
                     out[row * weights.cols() + col] = how.sum(in, row * weights.rows(), weights, col);
                 }

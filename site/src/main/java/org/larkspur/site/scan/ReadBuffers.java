@@ -15,11 +15,14 @@ public final class ReadBuffers {
 
     private final long limit;
     private final long[] ofThreads;
+    private final long[] ofLongBlocks;
     private long ofCursors;
 
-    public ReadBuffers(int threads) {
+    /** @param allThreads with those that only stand in for others, and add nothing to the limit */
+    public ReadBuffers(int threads, int allThreads) {
         limit = Math.max(LEAST_LIMIT, SHARE * threads);
-        ofThreads = new long[threads];
+        ofThreads = new long[allThreads];
+        ofLongBlocks = new long[allThreads];
     }
 
     public long limit() {
@@ -42,6 +45,17 @@ public final class ReadBuffers {
         }
         ofThreads[thread] = bytes;
         return true;
+    }
+
+    /** Blocks that may take minutes leave a quarter to the others, unless one alone needs more. */
+    public boolean hasRoomForLongBlock(long bytes) {
+        long held = Arrays.stream(ofLongBlocks).sum();
+        return held == 0 || held + bytes <= limit - limit / 4;
+    }
+
+    /** Says whether what the thread holds is for such a block. */
+    public void holdsForLong(int thread, boolean isLong) {
+        ofLongBlocks[thread] = isLong ? ofThreads[thread] : 0;
     }
 
     public void release(int thread) {

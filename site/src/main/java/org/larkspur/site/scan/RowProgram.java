@@ -136,6 +136,7 @@ public final class RowProgram {
         /** Runs the frame by itself. */
         public void run(Tile tile) {
             for (Step step : steps) {
+                tile.checkCancelled();
                 step.run(tile);
             }
         }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.store.Table;
 
@@ -28,6 +29,7 @@ public final class ScanTask {
     volatile Map<Table, BitSet> columnsLastRead = Map.of();
 
     private final ScanConsumer consumer;
+    private final BooleanSupplier scanClosed;
     private final Slot[] slots;
     private final long bytesPerAccumulator;
     private final long sharedBytes;
@@ -65,7 +67,14 @@ public final class ScanTask {
         }
     }
 
-    public ScanTask(Request request, CohortName cohort, Membership membership, ScanConsumer consumer, int threads) {
+    public ScanTask(
+            Request request,
+            CohortName cohort,
+            Membership membership,
+            ScanConsumer consumer,
+            int threads,
+            BooleanSupplier scanClosed) {
+        this.scanClosed = scanClosed;
         this.request = request;
         this.cohort = cohort;
         this.membership = membership;
@@ -142,12 +151,16 @@ public final class ScanTask {
 
     /** Whether to work on a further block. Once the answer has been no, it stays no. */
     boolean goesOn() {
-        if (request.cancelled()) {
+        if (cancelled()) {
             fail(new CancellationException());
         } else if (consumer.satisfied()) {
             cutShort = true;
         }
         return !cutShort;
+    }
+
+    boolean cancelled() {
+        return request.cancelled() || scanClosed.getAsBoolean();
     }
 
     boolean failed() {

@@ -3,6 +3,7 @@ package org.larkspur.site.scan;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowNoise;
@@ -29,6 +30,8 @@ public final class Tile {
     private boolean listed;
     private Table columnTable;
     private int columnIndex;
+    /** The pass whose step is running. Null for a cursor's tile. */
+    private ScanTask owner;
 
     Tile(TileCache cache) {
         this.cache = cache;
@@ -51,6 +54,21 @@ public final class Tile {
         listed = false;
         ranges.clear();
         columnTable = null;
+    }
+
+    void showTo(ScanTask task) {
+        owner = task;
+    }
+
+    /**
+     * A step that can take seconds over one tile calls this as it goes.
+     *
+     * @throws CancellationException if the step's pass is no longer wanted
+     */
+    public void checkCancelled() {
+        if (owner != null && owner.cancelled()) {
+            throw new CancellationException();
+        }
     }
 
     public int block() {

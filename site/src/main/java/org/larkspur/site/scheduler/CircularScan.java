@@ -2,7 +2,6 @@ package org.larkspur.site.scheduler;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.ScanTask;
 import org.larkspur.site.scheduler.SharingPolicy.Lane;
@@ -38,6 +37,11 @@ final class CircularScan {
         return passes.isEmpty();
     }
 
+    /** If so, it has only one pass. */
+    boolean isCostly() {
+        return passes.getFirst().isCostly();
+    }
+
     BufferNeeds footprint() {
         if (footprint == null) {
             footprint = new BufferNeeds();
@@ -48,7 +52,7 @@ final class CircularScan {
 
     /** @param mostBytes the largest footprint that a thread can hold */
     boolean accepts(ScheduledPass pass, long mostBytes) {
-        if (lane != pass.place().lane()) {
+        if (lane != pass.place().lane() || isCostly() || pass.isCostly()) {
             return false;
         }
         BufferNeeds own = pass.task().footprint;
@@ -70,10 +74,6 @@ final class CircularScan {
             }
         }
         return true;
-    }
-
-    void cancel() {
-        passes.forEach(pass -> pass.task().fail(new CancellationException()));
     }
 
     Turn nextTurn(int thread) {

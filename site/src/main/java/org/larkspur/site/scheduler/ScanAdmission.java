@@ -21,6 +21,7 @@ final class ScanAdmission {
 
     private final Queue light;
     private final Queue heavy;
+    private final CostlyPasses costly = new CostlyPasses();
 
     ScanAdmission(WorkMemory memory) {
         light = new Queue(1L << 22, memory.lightConsumers);
@@ -29,23 +30,33 @@ final class ScanAdmission {
 
     /** @throws Declined if the queue is full */
     void enqueue(ScheduledPass pass) {
-        queueOf(pass).add(pass);
+        if ((pass.isCostly() ? costly.waiting() : queueOf(pass).waiting.size()) >= MOST_WAITING) {
+            throw Declined.because(Refusal.TOO_LARGE);
+        } else if (pass.isCostly()) {
+            costly.add(pass);
+        } else {
+            queueOf(pass).add(pass);
+        }
     }
 
     /** Hands over the waiting tasks for which there is room now. */
     void admit(Consumer<ScheduledPass> join) {
+        costly.release(pass -> queueOf(pass).add(pass));
         light.admit(join);
         heavy.admit(join);
     }
 
     void leave(ScheduledPass pass) {
+        if (pass.isCostly()) {
+            costly.leave(pass);
+        }
         queueOf(pass).count(pass, -1);
         queueOf(pass).memory.giveBack(pass.task().bytes());
     }
 
     /** Those admitted and those waiting. */
     int consumers() {
-        return light.admitted + light.waiting.size() + heavy.admitted + heavy.waiting.size();
+        return light.admitted + light.waiting.size() + heavy.admitted + heavy.waiting.size() + costly.waiting();
     }
 
     private Queue queueOf(ScheduledPass pass) {
@@ -72,9 +83,6 @@ final class ScanAdmission {
         }
 
         void add(ScheduledPass pass) {
-            if (waiting.size() >= MOST_WAITING) {
-                throw Declined.because(Refusal.TOO_LARGE);
-            }
             AnalystId analyst = pass.task().request.analyst();
             long turn = Math.max(now, lastTurn.getOrDefault(analyst, 0L)) + pass.task().flopsPerRow + 1;
             lastTurn.put(analyst, turn);
@@ -97,13 +105,18 @@ final class ScanAdmission {
                 memory.take(pass.task().bytes());
                 return true;
             }
-            return flops + pass.task().flopsPerRow <= mostFlops
+            return flops + flopsInStep(pass) <= mostFlops
                     && memory.tryTake(pass.task().bytes());
         }
 
         void count(ScheduledPass pass, int sign) {
             admitted += sign;
-            flops += sign * pass.task().flopsPerRow;
+            flops += sign * flopsInStep(pass);
+        }
+
+        /** The allowance bounds the time of a pass that consumers share. A costly one shares with none. */
+        private static long flopsInStep(ScheduledPass pass) {
+            return pass.isCostly() ? 0 : pass.task().flopsPerRow;
         }
     }
 }

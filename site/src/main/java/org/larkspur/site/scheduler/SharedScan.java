@@ -42,11 +42,12 @@ import org.larkspur.site.store.DiskWatch;
 /**
  * The threads that read a site's blocks. A thread takes the next block of a {@link CircularScan} together with all its
  * consumers, so a consumer joins at any block and has seen them all one pass later. The {@link SharingPolicy} says
- * which circular scan goes next.
+ * which circular scan goes next, and {@link StandIns} go on with the others while a block takes long.
  */
 public final class SharedScan implements Scan {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
+    private final Condition closing = lock.newCondition();
     private final ScanAdmission admission;
     private final ReadBuffers buffers;
     private final List<CircularScan> circularScans = new ArrayList<>();
@@ -57,8 +58,13 @@ public final class SharedScan implements Scan {
     private final ScanMeter meter = new ScanMeter();
     private final DiskWatch disks;
     private final CohortCache cohorts;
+    private final int threadCount;
+    private final StandIns standIns;
+    /** For each thread, the reader whose block it is scanning, or null. */
+    private final CircularScan[] scanning;
+
     private final List<Thread> threads;
-    private boolean closed;
+    private volatile boolean closed;
     /** The threads that have a block to scan, and no room to hold it. */
     private int wantingRoom;
 
@@ -86,9 +92,12 @@ public final class SharedScan implements Scan {
         policy = new SharingPolicy<>(clock, KeptValues::closed);
         admission = new ScanAdmission(memory.work());
         disks = memory.diskWatch();
-        buffers = new ReadBuffers(threadCount);
+        this.threadCount = threadCount;
+        standIns = new StandIns(threadCount);
+        scanning = new CircularScan[standIns.threads()];
+        buffers = new ReadBuffers(threadCount, standIns.threads());
         cohorts = new CohortCache(memory.budget());
-        threads = IntStream.range(0, threadCount)
+        threads = IntStream.range(0, standIns.threads())
                 .mapToObj(index -> FatalErrors.essential("scan-" + index).unstarted(() -> work(index)))
                 .toList();
         threads.forEach(Thread::start);
@@ -100,7 +109,7 @@ public final class SharedScan implements Scan {
         try {
             CohortName name = request.nameOf(cohort);
             membership = Membership.of(request, cohort, name, cohorts);
-            ScanTask task = new ScanTask(request, name, membership, consumer, threads.size());
+            ScanTask task = new ScanTask(request, name, membership, consumer, threadCount, () -> closed);
             if (task.isPointless()) {
                 task.finish();
             } else if (task.footprint.bytes() > buffers.limit()) {
@@ -128,8 +137,8 @@ public final class SharedScan implements Scan {
                 meter.bytes(),
                 meter.passes(),
                 consumers(),
-                meter.bytesPerSecond() * threads.size(),
-                meter.flopsPerSecond() * threads.size());
+                meter.bytesPerSecond() * threadCount,
+                meter.flopsPerSecond() * threadCount);
     }
 
     int consumers() {
@@ -223,44 +232,70 @@ public final class SharedScan implements Scan {
     private Optional<Runnable> take(BlockWorker worker, int thread) {
         lock.lock();
         try {
-            while (ended.isEmpty()) {
-                admission.admit(this::join);
-                long pause = Long.MAX_VALUE;
-                Map<Lane, CircularScan> ready = new LinkedHashMap<>();
-                for (CircularScan circularScan : circularScans) {
-                    long pauseLeft = pauses ? policy.pause(circularScan.lane(), thread) : 0;
-                    if (pauseLeft > 0) {
-                        pause = Math.min(pause, pauseLeft);
-                    } else if (circularScan.hasFreeSlots()) {
-                        ready.putIfAbsent(circularScan.lane(), circularScan);
-                    }
-                }
-                CircularScan next = ready.isEmpty() ? null : ready.get(policy.next(ready.keySet()));
-                if (next != null && makeRoom(worker, thread, next.footprint())) {
-                    Turn turn = nextTurn(next, thread);
-                    return Optional.of(() -> scan(worker, thread, turn));
-                } else if (closed && admission.consumers() == 0) {
-                    changed.signalAll();
-                    return Optional.empty();
-                } else if (next != null) {
-                    awaitRoom(worker, thread, pause);
-                } else {
-                    rest(worker, thread, pause);
+            standIns.ended(thread);
+            while (!closed || admission.consumers() > 0) {
+                Optional<Runnable> work = takeOrWait(worker, thread);
+                if (work.isPresent()) {
+                    standIns.began(thread);
+                    return work;
                 }
             }
-            ScheduledPass pass = ended.remove();
-            return Optional.of(() -> pass.task().finish(() -> leave(pass)));
+            changed.signalAll();
+            closing.signalAll();
+            return Optional.empty();
         } finally {
             lock.unlock();
         }
     }
 
-    private boolean makeRoom(BlockWorker worker, int thread, BufferNeeds footprint) {
+    private Optional<Runnable> takeOrWait(BlockWorker worker, int thread) {
+        long pause = Long.MAX_VALUE;
+        if (!standIns.mayWork(thread)) {
+            rest(worker, thread, pause);
+            return Optional.empty();
+        } else if (!ended.isEmpty()) {
+            ScheduledPass pass = ended.remove();
+            return Optional.of(() -> pass.task().finish(() -> leave(pass)));
+        }
+        admission.admit(this::join);
+        Map<Lane, CircularScan> ready = new LinkedHashMap<>();
+        for (CircularScan circularScan : circularScans) {
+            long pauseLeft = pauses && !circularScan.isCostly() ? policy.pause(circularScan.lane(), thread) : 0;
+            if (pauseLeft > 0) {
+                pause = Math.min(pause, pauseLeft);
+            } else if (mayScan(thread, circularScan)) {
+                ready.putIfAbsent(circularScan.lane(), circularScan);
+            }
+        }
+        CircularScan next = ready.isEmpty() ? null : ready.get(policy.next(ready.keySet()));
+        if (next == null) {
+            rest(worker, thread, pause);
+        } else if (makeRoom(worker, thread, next)) {
+            Turn turn = nextTurn(next, thread);
+            return Optional.of(() -> scan(worker, thread, turn));
+        } else {
+            awaitRoom(worker, thread, pause);
+        }
+        return Optional.empty();
+    }
+
+    private boolean mayScan(int thread, CircularScan circularScan) {
+        return circularScan.hasFreeSlots()
+                && (!circularScan.isCostly()
+                        || (standIns.hasStandIn(thread)
+                                && buffers.hasRoomForLongBlock(
+                                        circularScan.footprint().bytes())));
+    }
+
+    private boolean makeRoom(BlockWorker worker, int thread, CircularScan circularScan) {
+        BufferNeeds footprint = circularScan.footprint();
         long before = buffers.heldBy(thread);
-        long bytes = Math.max(ReadBuffers.SHARE, footprint.bytes());
+        boolean sparing = circularScan.isCostly() || standIns.isStandIn(thread);
+        long bytes = Math.max(sparing ? 1 : ReadBuffers.SHARE, footprint.bytes());
         if (!buffers.tryHold(thread, bytes)) {
             return false;
         }
+        buffers.holdsForLong(thread, circularScan.isCostly());
         worker.fit(footprint, bytes);
         if (bytes < before) {
             changed.signalAll();
@@ -275,7 +310,7 @@ public final class SharedScan implements Scan {
         if (wantingRoom++ == 0) {
             changed.signalAll();
         }
-        await(nanos);
+        await(thread, nanos);
         wantingRoom--;
     }
 
@@ -285,11 +320,12 @@ public final class SharedScan implements Scan {
             worker.forgetConsumers();
         }
         if (wantingRoom > 0
+                || standIns.isStandIn(thread)
                 || buffers.used() > buffers.limit()
                 || (idle && buffers.heldBy(thread) > ReadBuffers.SHARE)) {
             freeBuffers(worker, thread);
         }
-        await(nanos);
+        await(thread, nanos);
     }
 
     private void freeBuffers(BlockWorker worker, int thread) {
@@ -311,9 +347,13 @@ public final class SharedScan implements Scan {
     }
 
     @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
-    private void await(long nanos) {
+    private void await(int thread, long nanos) {
         try {
-            changed.awaitNanos(nanos);
+            if (standIns.isStandIn(thread)) {
+                closing.awaitNanos(Math.min(nanos, standIns.nanosToSleep(thread)));
+            } else {
+                changed.awaitNanos(nanos);
+            }
         } catch (InterruptedException ignored) {
             // Only closing the scan ends its threads.
         }
@@ -321,7 +361,7 @@ public final class SharedScan implements Scan {
 
     private void join(ScheduledPass pass) {
         for (CircularScan circularScan : circularScans) {
-            if (circularScan.accepts(pass, buffers.limit())) {
+            if (circularScan.accepts(pass, buffers.limit()) && !isOverdue(circularScan)) {
                 circularScan.add(pass);
                 return;
             }
@@ -330,11 +370,14 @@ public final class SharedScan implements Scan {
         circularScans.getLast().add(pass);
     }
 
-    /** A lane whose consumers do not fit one thread's buffers has several circular scans, which take turns. */
+    private boolean isOverdue(CircularScan circularScan) {
+        return IntStream.range(0, scanning.length)
+                .anyMatch(thread -> scanning[thread] == circularScan && standIns.isOverdue(thread));
+    }
+
+    /** A lane whose consumers are costly, or do not fit one thread's buffers, has several circular scans, which take turns. */
     private Turn nextTurn(CircularScan circularScan, int thread) {
-        if (closed) {
-            circularScan.cancel();
-        }
+        scanning[thread] = circularScan;
         Turn turn = circularScan.nextTurn(thread);
         circularScans.remove(circularScan);
         if (!circularScan.isEmpty()) {
@@ -353,6 +396,8 @@ public final class SharedScan implements Scan {
         long nanos = clock.getAsLong() - start;
         lock.lock();
         try {
+            scanning[thread] = null;
+            buffers.holdsForLong(thread, false);
             policy.scanned(turn.lane(), thread, cost, nanos, reading);
             for (int i = 0; i < turn.passes().size(); i++) {
                 ScheduledPass pass = turn.passes().get(i);

@@ -84,7 +84,7 @@ class ReadBuffersTest {
 
     @Test
     void threadsWorkOnlyWhileThereIsRoomButOneAlwaysMay() {
-        ReadBuffers buffers = new ReadBuffers(3);
+        ReadBuffers buffers = new ReadBuffers(3, 3);
         long most = buffers.limit() * 2 / 3;
 
         assertThat(buffers.tryHold(0, most)).isTrue();

@@ -253,7 +253,7 @@ class SharedScanTest {
         assertThat(pass).isNotDone();
         consumer.released.complete(null);
         assertThatThrownBy(pass::join).isInstanceOf(CancellationException.class);
-        assertThat(Arrays.stream(consumer.counts()).sum()).isEqualTo(8 * Table.BLOCK_ROWS);
+        assertThat(Arrays.stream(consumer.counts()).sum()).isEqualTo(7 * Table.BLOCK_ROWS + Tile.ROWS);
     }
 
     @Test
