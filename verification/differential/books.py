@@ -6,7 +6,8 @@ from pathlib import Path
 
 import numpy as np
 
-from ..harness.data import write_split
+from ..harness.data import key_of, write_csv, write_split
+from . import aging
 
 # Columns of the table `codes`, from 1. The first three count from 1, and the others are 0 or 1.
 SEGMENT, GRADE, REGION, IN_SEGMENT, COIN, RARE = range(1, 7)
@@ -16,6 +17,9 @@ MIXED = ("mixedA", "mixedB", "mixedC", "mixedD", "mixedE", "mixedF", "uneven")
 FEATURES = ("features", "unruly", "gappy")
 # Before a table's name, it names a copy that the partner holds.
 AT_PARTNER = "partner_"
+# Books from this number on are skewed and sorted, have rows that are appended, and have a table of text.
+AGED = 1_000_000
+TEXT = "words"
 
 _SENTINELS = (-1.0, -999.0, -9999.0, 99999999.0, -1e30, 9.99e307, 0.0)
 _SCALES = (1e-320, 1e-307, 1e-200, 1e-162, 1e-155, 1e-30, 1e-8, 1e8, 1e30, 1e150, 1e155, 1e200, 1e303)
@@ -39,7 +43,33 @@ def datasets_of(script: str) -> set[str]:
 def write_datasets(folder: Path, datasets: set[str]) -> None:
     for number, dataset in sorted((int(name.split("_")[-1]), name) for name in datasets):
         sizes = {"partner-1": book(number).rows} if dataset.startswith(AT_PARTNER) else book(number).sizes
-        write_split(folder, dataset, read(dataset), sizes)
+        if number < AGED:
+            write_split(folder, dataset, read(dataset), sizes)
+        else:
+            _write_rows(folder, dataset, ~book(number).appended)
+
+
+def write_appended(folder: Path, datasets: set[str]) -> list[str]:
+    """Returns the datasets that have such rows."""
+    aged = sorted(name for name in datasets if _book_of(name).number >= AGED)
+    for dataset in aged:
+        _write_rows(folder, dataset, _book_of(dataset).appended)
+    return aged
+
+
+def _book_of(dataset: str) -> "Book":
+    return book(int(dataset.split("_")[-1]))
+
+
+def _write_rows(folder: Path, dataset: str, chosen: np.ndarray) -> None:
+    for lender, site in enumerate(_book_of(dataset).sizes):
+        rows, file = np.flatnonzero(chosen & (_book_of(dataset).lender == lender)), folder / site / f"{dataset}.csv"
+        if dataset.startswith(TEXT):
+            lines = (",".join([str(key), *row]) for key, row in zip(key_of(rows), aging.spelled(read(dataset)[rows])))
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.write_text("\n".join(["key,home,purpose", *lines, ""]))
+        else:
+            write_csv(file, key_of(rows), read(dataset)[rows])
 
 
 class Book:
@@ -51,6 +81,7 @@ class Book:
         sizes = 2 * random.integers(350, 800, 4 if random.random() < 0.3 else 3)
         # A large lender's rows span several blocks, and its passes are dear enough to change the plan.
         sizes[random.integers(len(sizes))] *= random.choice([1, 1, 1, 2, 5, 12])
+        sizes *= 2 if number >= AGED else 1
         self.sizes = {f"lender-{index + 1}": int(size) for index, size in enumerate(sizes)}
         self.lender = np.repeat(np.arange(len(sizes)), sizes)
         self.rows = len(self.lender)
@@ -62,9 +93,22 @@ class Book:
             }
             self.tables |= self._model()
             self.tables["uneven"] = self._uneven()
+            if number >= AGED:
+                self._age()
 
     def dataset(self, table: str) -> str:
         return f"{table}_{self.number}"
+
+    def _age(self) -> None:
+        random, closed = self._random, self.tables["codes"][:, IN_SEGMENT - 1] == 1
+        self.appended = aging.last_rows(random, self.lender)
+        self.tables[TEXT] = aging.text_codes(random, self.rows)
+        for name in MIXED:
+            self.tables[name][:, 0] = aging.balances(random, closed)
+        by = self.tables["mixedA"][:, random.choice([0, 0, 0, 1])] * random.choice([-1, -1, 1])
+        order = aging.sorted_order(by, self.lender, self.appended)
+        self.tables = {name: values[order] for name, values in self.tables.items()}
+        self.tables |= {name: aging.rescaled(random, self.tables[name], self.appended) for name in MIXED[1::2]}
 
     def _codes(self) -> np.ndarray:
         random, rows = self._random, self.rows

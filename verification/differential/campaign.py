@@ -22,6 +22,7 @@ from .descents import random_descent, random_textbook_descent
 from .feedback import random_feedback
 from .joins import random_join
 from .loops import random_loop
+from .portfolios import random_portfolio
 from .scripts import random_script
 from .shrink import shrink
 from .ties import random_tie
@@ -30,6 +31,7 @@ from .verdict import Kind, Reference, Verdict, judge, judge_proven
 # A family's generator, and how many of its consecutive seeds share a book.
 FAMILIES = {
     "scripts": (random_script, 200),
+    "portfolios": (random_portfolio, 200),
     "joins": (random_join, 100),
     "loops": (random_loop, 25),
     "ties": (random_tie, 50),
@@ -47,6 +49,7 @@ JOB_SECONDS = 300
 PLANS = ("gram=centre", "gram=centre", "gram=sites", "gram=scan", "rows=fuse", "rows=keep", "rows=recompute")
 FORCED_SHARE = 0.25
 AHEAD = "ran ahead"
+GRAM = 'X = read("{}"); write(t(X) %*% X, "out1")'
 
 
 @dataclass(frozen=True)
@@ -67,11 +70,20 @@ class Engine:
             try:
                 up = [*command, "up", "--dir", run, "--data", data, "--rtt-ms", "0", "--policy", ANY_SCRIPT]
                 up += ["--allow-masked-joins"] * any(name.startswith(books.AT_PARTNER) for name in datasets)
-                if (done := subprocess.run(up, stdin=subprocess.DEVNULL, capture_output=True, text=True)).returncode:
-                    raise CommandFailed(done.stdout + done.stderr)
+                _run(up)
+                if aged := books.write_appended(later := Path(scratch, "later"), datasets):
+                    # The sites keep these products, and go on from them after the append.
+                    Cluster(run).run_all([(GRAM.format(name), {}) for name in aged], force={"gram": "centre"})
+                    for site in sorted(later.iterdir()):
+                        _run([*command, "publish", "--dir", run, "--append", site.name, site])
                 yield Session(run, self.force, self.findings)
             finally:
                 subprocess.run([*command, "down", "--dir", run], stdin=subprocess.DEVNULL, capture_output=True)
+
+
+def _run(command: list) -> None:
+    if (done := subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)).returncode:
+        raise CommandFailed(done.stdout + done.stderr)
 
 
 _connections: dict[Path, Api] = {}
@@ -136,11 +148,14 @@ class Trial:
 
 
 def script_of(family: str, seed: int) -> str:
-    generator, per_book = FAMILIES[family]
     random = Random(f"plan {seed}")
     plan = f"# force {random.choice(PLANS)}\n" if random.random() < FORCED_SHARE else ""
     plan = "# force loops=predict\n" if family in DESCENTS else plan
-    return plan + generator(seed, books.book(seed // per_book))
+    return plan + FAMILIES[family][0](seed, book_of(family, seed))
+
+
+def book_of(family: str, seed: int) -> books.Book:
+    return books.book(seed // FAMILIES[family][1] + books.AGED * (family == "portfolios"))
 
 
 def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Trial]:
@@ -148,8 +163,9 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
     per_book = FAMILIES[family][1]
     for at in range(0, len(seeds), per_book * BOOKS_PER_CLUSTER):
         part = seeds[at : at + per_book * BOOKS_PER_CLUSTER]
-        used = map(books.book, {seed // per_book for seed in part})
-        tables = ["codes", "labels", *books.FEATURES, *(books.MIXED if family in ("scripts", "joins", *DESCENTS) else ())]
+        used = {book_of(family, seed) for seed in part}
+        tables = ["codes", "labels", *books.FEATURES, *[books.TEXT] * (family == "portfolios")]
+        tables += books.MIXED if family in ("scripts", "portfolios", "joins", *DESCENTS) else ()
         tables += [books.AT_PARTNER + table for table in tables if family == "joins"]
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
             with multiprocessing.get_context("fork").Pool(

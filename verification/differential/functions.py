@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from .aging import code_of
 from .arithmetic import Double
 
 
@@ -63,6 +64,7 @@ class Functions:
             if left.shape[1] != right.shape[0] or len(left) * right.shape[1] > _MOST_CELLS:
                 raise Undefined("the shapes do not fit, or pair every row with every other")
             return self._arithmetic.product(left, right)
+        right = code_of(right) if isinstance(right, str) else right
         _fit(left, right)
         return self._power(left, right) if symbol == "^" else self._cast(_OPERATORS[symbol](left, right))
 
@@ -95,6 +97,13 @@ class Functions:
 
     def replace(self, target, pattern, replacement):
         return np.where(np.isnan(target) if np.isnan(pattern) else target == pattern, replacement, target)
+
+    def is_element(self, x, levels):
+        return self._cast(np.isin(x, [code_of(level) for level in levels]))
+
+    def fold(self, count, seed, x):
+        """Other folds than the sites', which are secret."""
+        return self._cast(np.random.default_rng(whole(seed)).integers(1, whole(count) + 1, (len(x), 1)))
 
     def ppred(self, x, y, symbol):
         return self.operator(symbol, x, y)

@@ -100,6 +100,8 @@ class Interpreter:
 
     def _index(self, _, name, rows, cols):
         matrix = self._run(name)
+        if isinstance(matrix, list):
+            return dict(enumerate(matrix, 1))[whole(self._run(*rows.children))]
         return matrix[self._slices(matrix, rows, cols)]
 
     def _slices(self, matrix, *spans):
@@ -116,6 +118,10 @@ class Interpreter:
         named = {each.value: self._run(each.children[0]) for each in arguments if each.kind == "named"}
         if name in self._defined:
             return self._call_defined(*self._defined[name], args, named)
+        if name == "list":
+            return args
+        if name == "lapply":
+            return [self._call_defined(*self._defined[args[1]], [item, *args[2:]], named) for item in args[0]]
         if name == "read":
             return self._read(*args).astype(self._type, copy=False)
         if name == "write":

@@ -120,7 +120,7 @@ class _Parser:
             return name
         self._tokens.pop()
         rows = self._span()
-        cols = self._span() if self._accept(",") else Node("span")
+        cols = self._span() if self._accept(",") else Node("span", "absent")
         self._expect("]")
         return Node("index", "", (name, rows, cols))
 
@@ -174,7 +174,7 @@ def show(node: Node) -> str:
         case "span":
             return ":".join(operands)
         case "index":
-            return "{}[{}, {}]".format(*parts)
+            return ("{}[{}]" if node.children[2].value else "{}[{}, {}]").format(*parts)
         case "assign":
             return f"{node.value} = {parts[0]}"
         case "update":
@@ -201,7 +201,7 @@ def braced(body: str) -> str:
 
 
 def without_dead_code(tree: Node) -> Node:
-    used = {node.value for node in tree.walk() if node.kind in ("name", "call")}
+    used = {node.value for node in tree.walk() if node.kind in ("name", "call", "string")}
     used |= {name for node in tree.walk() if node.kind == "function" for _, name in node.value[2]}
 
     def is_live(node: Node) -> bool:

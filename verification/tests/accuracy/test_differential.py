@@ -13,6 +13,7 @@ from ...harness.error import TOLERANCE
 SCRIPTS_PER_LOOP = 40
 SCRIPTS_PER_JOIN = 10
 SCRIPTS_PER_PEER_RUN = 40
+AGED_SCRIPTS = 40
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +51,11 @@ def test_no_script_on_a_partners_columns_gets_a_wrong_answer(seeds):
     few = seeds[: len(seeds) // SCRIPTS_PER_JOIN]
     assert campaign("joins", few).returned > 0.15 * len(few)
     assert campaign("textbook", few[: len(few) // 2]).routes[AHEAD] > 0.05 * len(few)
+
+
+def test_no_script_on_an_aged_book_gets_a_wrong_answer(seed):
+    few = range(200 * seed, 200 * seed + AGED_SCRIPTS)
+    assert campaign("portfolios", few).returned > 0.6 * len(few)
 
 
 def test_a_cohort_of_no_rows_sums_to_zero_across_sites():
