@@ -27,7 +27,7 @@ This is a weaker check than the sites', and not a refusal. A pole, or a narrow w
 
 **Tried.** At first only values that are pure rounding at the centre were barred from equality. Eleven scripts such as `fee - mean(fee) == 2 ^ -50` got through. Doubting a zero across sites refused `total > 0` of an empty group, whose weights are fractions. Seed 21 of the fuzzer's `joins` showed it, and such a zero is exact again, as the manual says. Asking the sites again in place of keeping the history was not built: their last bits vary, and the replay finds aggregates by those bits.
 
-**What remains.** `SwingingCells` still watches only the first 65,536 cells.
+**What remains.** [K11](2711-K11-the-check-lapsed-behind-its-limits.md) takes up that weaker check, and the limit on chaos.
 
 **Cost.** A long job is now replayed to its end, and the sites check all the turns that need it. A job whose values fit the heap three times, but not with their ranges, now fails by name. The benchmark's burst was not timed. The fuzzer, from seed 0, gave no wrong answer before or after. These are its stable scripts that were refused:
 

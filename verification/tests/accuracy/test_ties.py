@@ -1,12 +1,13 @@
 """Scripts whose result rounding decides, by a jump, a pole, an edge or a clamp."""
 
 from collections.abc import Iterator
+from itertools import chain, islice
 
 import numpy as np
 import pytest
 
 from ...differential import books
-from ...differential.arithmetic import Double
+from ...differential.arithmetic import Double, Extended
 from ...differential.campaign import Engine
 from ...differential.interpreter import Interpreter
 from ...differential.syntax import parse
@@ -65,9 +66,18 @@ def numpy_answers(script) -> Iterator[dict]:
         rows = random.permutation(rows)
 
 
-def assert_numpy_agrees(outcome, script):
+def exact_answer(script) -> dict:
+    """In exact arithmetic `gap` is zero. Extended precision does the rest."""
+    interpreter = Interpreter(books.read, Extended())
+    interpreter.run(parse(script.replace(OPENING, f"{OPENING}gap = 0\n")))
+    return interpreter.outputs
+
+
+def assert_numpy_agrees(outcome, script, true_tie=False):
+    """Another order of the rows counts only where exact arithmetic itself lies on the edge."""
     assert outcome.completed, outcome.error
-    assert any(distance(outcome.outputs, answer) <= TOLERANCE for answer in numpy_answers(script)), script
+    answers = chain([exact_answer(script)], islice(numpy_answers(script), ORDERS if true_tie else 1))
+    assert any(distance(outcome.outputs, answer) <= TOLERANCE for answer in answers), script
 
 
 # The check does not follow every rounding of these, and another engine may give another answer.
@@ -101,7 +111,7 @@ def test_a_tie_that_is_not_followed_gets_an_answer_of_numpys(session, name):
     assert any(outcome.completed for outcome in outcomes)
     for script, outcome in zip(scripts, outcomes):
         if outcome.code not in ("NUMERICALLY_UNSTABLE", "TOO_FEW_ROWS"):  # A pole may be met in only a few rows.
-            assert_numpy_agrees(outcome, script)
+            assert_numpy_agrees(outcome, script, true_tie="tie = 0 *" in script)
 
 
 def test_chaos_that_is_used_between_two_loops_is_refused(session):

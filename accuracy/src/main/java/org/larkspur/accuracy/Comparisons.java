@@ -41,10 +41,8 @@ final class Comparisons {
     private static final double FAR_BELOW = 0x1p-20;
 
     private static final int TURNS_AHEAD = 8;
-    private static final int MOST_NOTED = 1 << 15;
-
-    /** A test has so many turns noted, however much room earlier ones have taken. */
-    private static final int TURNS_ALWAYS_NOTED = 1024;
+    private static final int CELLS_OF_A_TURN = 5;
+    private static final Turn SKIPPED = new Turn(Double.NaN, Double.NaN);
 
     private record Turn(double left, double right) {
         /** It is not finite unless they have the same sign. */
@@ -58,26 +56,22 @@ final class Comparisons {
     }
 
     private final Map<Rounding.Test, List<Turn>> turns = new HashMap<>();
-    private int noted;
-    private int skipped;
+    private long cells;
 
     void note(Rounding.Test test, double left, double right) {
-        if (noted < MOST_NOTED || isEarlyIn(test)) {
-            noted++;
-            turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(left, right));
-        }
-    }
-
-    private boolean isEarlyIn(Rounding.Test test) {
-        return turns.getOrDefault(test, List.of()).size() < TURNS_ALWAYS_NOTED;
+        cells += CELLS_OF_A_TURN;
+        turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(left, right));
     }
 
     /** Keeps the place of a turn that tells nothing, so that the runs' later turns stay in step. */
     void skip(Rounding.Test test) {
-        if (skipped < MOST_NOTED || isEarlyIn(test)) {
-            skipped++;
-            turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(Double.NaN, Double.NaN));
-        }
+        cells++;
+        turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(SKIPPED);
+    }
+
+    /** Its memory, in doubles. */
+    long cells() {
+        return cells;
     }
 
     /**

@@ -24,6 +24,9 @@ record SiteChecks(PlannedRun run, ReplySource source) {
     /** In doubles, with the recipes' matrices: 28 of the 32 MiB that a site reads in a round trip. */
     private static final long MOST_WEIGHT_OF_A_STEP = 7 << 19;
 
+    /** So that a round trip also stays within the operators that a site reads. */
+    private static final long WEIGHT_OF_AN_OPERATOR = 16;
+
     /** The reply to each check, by its lineage. One that spans groups of sites has none, nor has one that no round trip holds. */
     Map<Lineage, Reply> ask(List<WantedCheck> wanted) throws InterruptedException {
         Map<Lineage, Reply> replies = new HashMap<>();
@@ -53,6 +56,7 @@ record SiteChecks(PlannedRun run, ReplySource source) {
 
     private static long weightOf(WantedCheck one) {
         return one.cells()
+                + WEIGHT_OF_AN_OPERATOR * one.check().steps().size()
                 + RowExpr.inputsFirst(one.check().fragment().roots()).stream()
                         .flatMap(node -> CanonicalText.broadcastOf(node.op()).stream())
                         .mapToLong(matrix -> matrix.values().length)

@@ -18,6 +18,9 @@ import org.larkspur.planner.Reply;
 public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) {
     private static final double LARGEST_SURE_INTEGER = 0x1p44;
 
+    /** The roundings of so many rows stay within the perturbed runs' margin, even if they all lean one way. */
+    private static final double ROWS_WITHIN_THE_MARGIN = 256;
+
     public Total(Matrix sum, double[] magnitudes) {
         this(sum, magnitudes, Optional.empty());
     }
@@ -62,6 +65,17 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
         double[] sizes = balances.map(whole -> whole.values().clone()).orElseGet(() -> new double[magnitudes.length]);
         Arrays.setAll(sizes, i -> hasCancelled(i) ? magnitudes[i] : sizes[i]);
         return withBalances(sizes);
+    }
+
+    /**
+     * For sums whose terms may have only a few values, as centred flags do, whose roundings all lean one way. They then
+     * grow with the rows, and not with their root, which matters in a cell that has cancelled.
+     */
+    public Total ofTermsThatMayRepeat(long rows) {
+        double factor = Math.max(1, Math.sqrt(rows / ROWS_WITHIN_THE_MARGIN));
+        double[] sizes = new double[magnitudes.length];
+        Arrays.setAll(sizes, i -> hasCancelled(i) ? Math.min(factor * magnitudes[i], Double.MAX_VALUE) : magnitudes[i]);
+        return new Total(sum, sizes, balances);
     }
 
     private boolean hasCancelled(int cell) {

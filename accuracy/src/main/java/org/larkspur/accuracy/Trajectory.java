@@ -34,6 +34,11 @@ final class Trajectory {
         return cells;
     }
 
+    /** Whether there was room to watch all the values in which runs might part. */
+    boolean isComplete() {
+        return waypoints.isComplete() && cells.isComplete();
+    }
+
     /** Whether on these lines the other run has been far from anywhere that this one was. */
     boolean wasLeftBy(Trajectory other, IntPredicate lines) {
         return waypoints.wereLeftBy(other.waypoints, lines) || cells.wereLeftBy(other.cells, lines);

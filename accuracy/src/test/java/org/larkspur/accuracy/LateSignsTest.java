@@ -21,10 +21,20 @@ class LateSignsTest {
         assertThat(comparing(1e-16).closeCalls(List.of(comparing(3e-16)), 0)).containsOnlyKeys(STOP);
     }
 
+    @Test
+    void soIsOneAtTheEndOfALongLoop() {
+        assertThat(comparing(STOP, 1e-16).closeCalls(List.of(comparing(STOP, 3e-16)), 0))
+                .containsOnlyKeys(STOP);
+    }
+
     private static Comparisons comparing(double lastGap) {
+        return comparing(new Rounding.Test(1, BinaryOp.LESS), lastGap);
+    }
+
+    private static Comparisons comparing(Rounding.Test earlier, double lastGap) {
         Comparisons run = new Comparisons();
         for (int turn = 0; turn < 100_000; turn++) {
-            run.note(new Rounding.Test(1, BinaryOp.LESS), 0.5, 1.5);
+            run.note(earlier, 0.5, 1.5);
         }
         run.note(STOP, 0, lastGap);
         return run;

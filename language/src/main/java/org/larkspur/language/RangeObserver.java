@@ -52,7 +52,7 @@ public interface RangeObserver {
     }
 
     /** What the perturbed runs had in place of a loop's result. See {@link Rounding#leavesLoop}. */
-    default List<Matrix> counterparts(Object instruction, Matrix value) {
+    default List<Matrix> counterparts(Rounding.LoopStep step, Matrix value) {
         return List.of();
     }
 

@@ -22,7 +22,7 @@ public final class SwingingCells {
     /** A change below this share of the matrix's largest cell may be all rounding, which swings too. */
     private static final double LEAST_SHARE = 0x1p-40;
 
-    private static final int MOST_CELLS = 1 << 16;
+    private static final int MOST_CELLS = 1 << 21;
     private static final int MOST_OPERATIONS = 1 << 12;
 
     /** An operation that is in no loop takes no room for its cells. */
@@ -44,11 +44,13 @@ public final class SwingingCells {
     private final Map<Operation, Cells> operations = new HashMap<>();
     private final Waypoints waypoints = new Waypoints();
     private int watched;
+    private boolean complete = true;
 
     public void note(int line, String operator, Matrix value) {
         double[] cells = value.values();
         Operation operation = new Operation(line, operator, cells.length);
         if (operations.size() == MOST_OPERATIONS && !operations.containsKey(operation)) {
+            complete = false;
             return;
         }
         Cells its = operations.computeIfAbsent(operation, _ -> new Cells());
@@ -59,6 +61,7 @@ public final class SwingingCells {
                 its.swings = new byte[cells.length];
                 its.series = new Waypoints.Series[cells.length];
             }
+            complete &= its.last != null || its.turns <= TURNS_UNWATCHED + SWINGS;
             return;
         }
         double largest = 0;
@@ -82,6 +85,16 @@ public final class SwingingCells {
             }
             its.last[i] = cells[i];
         }
+    }
+
+    /** Whether there has been room for every cell that may have swung. */
+    public boolean isComplete() {
+        return complete && waypoints.isComplete();
+    }
+
+    /** Its memory, in doubles. */
+    public long cells() {
+        return 2L * watched;
     }
 
     /** Whether in some cell the other run has been far from anywhere that this one was. */

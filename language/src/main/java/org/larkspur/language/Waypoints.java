@@ -119,6 +119,11 @@ public final class Waypoints {
                 _ -> series.size() == MOST_OPERATIONS ? null : new Series()));
     }
 
+    /** Whether there has been room for every operation. */
+    public boolean isComplete() {
+        return series.size() < MOST_OPERATIONS;
+    }
+
     /** Adds a turn, whose value is the given stretch of the cells. */
     void note(Series its, double[] cells, int from, int to) {
         if (to - from == 1 && isNearlyWhole(cells[from])) {

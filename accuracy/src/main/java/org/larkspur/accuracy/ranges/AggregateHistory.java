@@ -6,10 +6,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.larkspur.algebra.BinaryOp;
@@ -31,8 +32,11 @@ public final class AggregateHistory {
     private static final int FEWEST_CELLS_STORED = 64;
     private static final int CELLS_OF_AN_ENTRY = 24;
 
-    /** Later turns of a loop are not compared, since the runs may be out of step by then. */
+    /** Of one kind of aggregate. Small ones are compared in more turns, as far as the cells allow. */
     private static final int TURNS_COMPARED = 32;
+
+    private static final int MOST_TURNS_COMPARED = 2048;
+    private static final long CELLS_COMPARED = 1 << 14;
 
     private static final int DEPTH_COMPARED = 5;
     private static final int INPUTS_COMPARED = 3;
@@ -40,17 +44,20 @@ public final class AggregateHistory {
     /** Two runs' values that are nearer than this are of the same aggregate. */
     private static final double SAME_VALUE = 1e-6;
 
+    /** So near to the script's own value in the same turn, no better match is sought. */
+    private static final double SURELY_SAME = 1e-10;
+
     private static final double FEW_DIGITS = 0x1p-16;
     private static final int MARGIN_OF_ONE_DRAW = 32;
 
     private final AnswerStore store;
     private final Map<Lineage, Entry> entries = new HashMap<>();
     private final Map<Kind, List<Entry>> turns = new HashMap<>();
-    private final Map<Kind, List<Perturbed>> early = new HashMap<>();
+    private final Map<Kind, List<Perturbed>> unpaired = new HashMap<>();
     private final Map<Kind, LateBalances> lateBalances = new HashMap<>();
     private final List<LoopResults> loopResults = new ArrayList<>();
     private long cells;
-    private long earlyCells;
+    private long unpairedCells;
     private long balancedCells;
 
     public AggregateHistory(AnswerStore store) {
@@ -58,11 +65,12 @@ public final class AggregateHistory {
     }
 
     /**
-     * A perturbed run's answer. It comes before the script's own if the run has needed a round trip fewer.
+     * A perturbed run's answer. It comes in another turn than the script's own if calls of {@code lapply} end in another order.
      *
      * @param balances see {@link Demand#balanced}
+     * @param paired the script's own turns with which that run's answers of this kind have been compared
      */
-    private record Perturbed(int turn, Matrix answer, Optional<Matrix> balances, double amplification) {}
+    private record Perturbed(int turn, Matrix answer, Optional<Matrix> balances, double amplification, BitSet paired) {}
 
     /** What the same aggregate has in common in all runs, and in all turns of a loop. */
     public record Kind(int line, int rows, int cols, int steps) {
@@ -161,7 +169,8 @@ public final class AggregateHistory {
             }
         }
 
-        private boolean isNear(Matrix other) {
+        /** As a share of the other's size. */
+        private double distanceTo(Matrix other) {
             double apart = 0;
             double size = 0;
             for (int cell = 0; answer != null && cell < answer.values().length; cell++) {
@@ -169,7 +178,7 @@ public final class AggregateHistory {
                 apart += Double.isNaN(gap) ? 0 : gap;
                 size += Double.isFinite(other.values()[cell]) ? Math.abs(other.values()[cell]) : 0;
             }
-            return answer != null && apart <= SAME_VALUE * size;
+            return answer == null ? Double.POSITIVE_INFINITY : apart == 0 ? 0 : apart / size;
         }
     }
 
@@ -178,10 +187,10 @@ public final class AggregateHistory {
         store.clear();
         entries.clear();
         turns.clear();
-        early.clear();
+        unpaired.clear();
         lateBalances.clear();
         loopResults.clear();
-        earlyCells = 0;
+        unpairedCells = 0;
         balancedCells = 0;
         cells = 0;
         return demand -> {
@@ -200,19 +209,15 @@ public final class AggregateHistory {
                 entry.late = lateBalances.computeIfAbsent(kind, _ -> new LateBalances());
             }
             return new Heard(
-                    demand, (answer, _) -> answered(kind, entry, answer, compared), refusal -> entry.refusal = refusal);
+                    demand, (answer, _) -> answered(entry, answer, compared), refusal -> entry.refusal = refusal);
         };
     }
 
     /** An aggregate that is asked for again may come with other last bits. The run gets the first, as its replays will. */
-    private Matrix answered(Kind kind, Entry entry, Matrix answer, boolean compared) {
+    private Matrix answered(Entry entry, Matrix answer, boolean compared) {
         Matrix first = withAnswer(entry).answer;
         if (first == null) {
             keep(entry, answer, compared);
-        }
-        for (Perturbed one : Objects.requireNonNullElse(early.remove(kind), List.<Perturbed>of())) {
-            earlyCells -= one.answer.values().length;
-            compare(kind, one);
         }
         return first == null ? answer : first;
     }
@@ -240,17 +245,12 @@ public final class AggregateHistory {
 
     private void compare(Kind kind, Perturbed other) {
         int size = other.answer.values().length;
-        Optional<Entry> counterpart = counterpart(kind, other.turn, other.answer);
-        if (counterpart.isPresent()) {
-            Entry entry = counterpart.get();
-            entry.compare(other.answer, other.amplification);
-            if (entry.balances.isEmpty() && other.balances.isPresent()) {
-                entry.balances = other.balances;
-                balancedCells += size;
-            }
+        List<Entry> own = turns.getOrDefault(kind, List.of());
+        if (other.turn < own.size() && own.get(other.turn).distanceTo(other.answer) <= SURELY_SAME) {
+            pair(own, other.turn, other);
         } else if (other.turn < turnsCompared(size)) {
-            early.computeIfAbsent(kind, _ -> new ArrayList<>()).add(other);
-            earlyCells += size;
+            unpaired.computeIfAbsent(kind, _ -> new ArrayList<>()).add(other);
+            unpairedCells += size;
         } else if (other.balances.isPresent()) {
             LateBalances late = lateBalances.computeIfAbsent(kind, _ -> new LateBalances());
             balancedCells += late.sizes.isEmpty() ? size : 0;
@@ -260,9 +260,58 @@ public final class AggregateHistory {
         }
     }
 
+    private void pair(List<Entry> own, int turn, Perturbed other) {
+        Entry entry = own.get(turn);
+        other.paired.set(turn);
+        entry.compare(other.answer, other.amplification);
+        if (entry.balances.isEmpty() && other.balances.isPresent()) {
+            entry.balances = other.balances;
+            balancedCells += other.answer.values().length;
+        }
+    }
+
+    /**
+     * Once the runs have ended, pairs answers by their values. One that is near to none, as it is if it is only rounding, goes with
+     * its own turn, or else with the nearest that is left.
+     */
+    private void pairTheRest() {
+        unpaired.forEach((kind, others) -> {
+            List<Entry> own = turns.getOrDefault(kind, List.of());
+            List<Perturbed> left = new ArrayList<>();
+            for (Perturbed other : others) {
+                nearest(own, other, _ -> true, SAME_VALUE)
+                        .ifPresentOrElse(turn -> pair(own, turn, other), () -> left.add(other));
+            }
+            for (Perturbed other : left) {
+                IntPredicate free = turn -> other.paired.get(other.turn) ? !other.paired.get(turn) : turn == other.turn;
+                nearest(own, other, free, Double.POSITIVE_INFINITY).ifPresent(turn -> pair(own, turn, other));
+            }
+        });
+        unpaired.clear();
+        unpairedCells = 0;
+    }
+
+    /** Of equals, that of the same turn. */
+    private static OptionalInt nearest(List<Entry> own, Perturbed other, IntPredicate among, double within) {
+        OptionalInt nearest = OptionalInt.empty();
+        double least = within;
+        for (int turn = 0; turn < own.size(); turn++) {
+            if (among.test(turn) && own.get(turn).answer != null) {
+                double distance = own.get(turn).distanceTo(other.answer);
+                if (distance < least || (distance == least && (nearest.isEmpty() || turn == other.turn))) {
+                    least = distance;
+                    nearest = OptionalInt.of(turn);
+                }
+            }
+        }
+        return nearest;
+    }
+
     /** The values of a large aggregate take more room than comparing its later turns is worth. */
     private static int turnsCompared(long size) {
-        return size * TURNS_COMPARED < CELLS_ON_THE_HEAP / 8 ? TURNS_COMPARED : 1;
+        return size * TURNS_COMPARED < CELLS_ON_THE_HEAP / 8
+                ? Math.clamp(CELLS_COMPARED / Math.max(size, 1), TURNS_COMPARED, MOST_TURNS_COMPARED)
+                : 1;
     }
 
     /**
@@ -271,6 +320,7 @@ public final class AggregateHistory {
      */
     public UnaryOperator<Demand> ofPerturbedRun(double amplification, Map<Kind, BitSet> rounded, Rounding rounding) {
         Map<Kind, Integer> counts = new HashMap<>();
+        Map<Kind, BitSet> paired = new HashMap<>();
         return demand -> {
             Kind kind = Kind.of(demand.line(), demand.fragment());
             int turn = counts.merge(kind, 1, Integer::sum) - 1;
@@ -280,22 +330,18 @@ public final class AggregateHistory {
                         Matrix answer = rounded.containsKey(kind)
                                 ? WholeSums.disturbed(sum, rounded.get(kind), balances, rounding)
                                 : sum;
-                        compare(kind, new Perturbed(turn, answer, balances, amplification));
+                        compare(
+                                kind,
+                                new Perturbed(
+                                        turn,
+                                        answer,
+                                        balances,
+                                        amplification,
+                                        paired.computeIfAbsent(kind, _ -> new BitSet())));
                         return answer;
                     },
                     _ -> {});
         };
-    }
-
-    /** That of the same turn, unless its value shows it to be another's. A run asks only once what it finds to be equal. */
-    private Optional<Entry> counterpart(Kind kind, int turn, Matrix answer) {
-        List<Entry> own = turns.getOrDefault(kind, List.of());
-        if (turn >= own.size() || own.get(turn).answer == null) {
-            return Optional.empty();
-        }
-        return own.get(turn).isNear(answer)
-                ? Optional.of(own.get(turn))
-                : own.stream().filter(entry -> entry.isNear(answer)).findFirst().or(() -> Optional.of(own.get(turn)));
     }
 
     /** Takes in the loops of a perturbed run whose errors have their real size. */
@@ -304,16 +350,16 @@ public final class AggregateHistory {
     }
 
     /** What those runs had in place of a loop's result. */
-    List<Matrix> counterparts(Object instruction, Matrix own) {
+    List<Matrix> counterparts(Rounding.LoopStep step, Matrix own) {
         return loopResults.stream()
-                .flatMap(run -> run.counterpart(instruction, own).stream())
+                .flatMap(run -> run.counterpart(step, own).stream())
                 .toList();
     }
 
     /** Its memory, in doubles. */
     public long cells() {
         return cells
-                + earlyCells
+                + unpairedCells
                 + balancedCells
                 + loopResults.stream().mapToLong(LoopResults::cells).sum();
     }
@@ -338,6 +384,7 @@ public final class AggregateHistory {
     }
 
     Entry entryOf(Fragment aggregate) {
+        pairTheRest();
         Entry entry = entries.get(aggregate.lineage());
         return entry == null ? null : withAnswer(entry);
     }

@@ -28,6 +28,7 @@ import org.larkspur.kernels.ranges.RangedMatrix;
 final class BroadcastRanges {
     private static final int MOST_SINGLE_CELLS = 1 << 14;
 
+    private static final int STEPS_OF_A_SHORT_RECIPE = 1024;
     private static final Step EXACT = new Step(List.of(), Step.EXACT);
     private static final SingleCell EXACT_CELL = new SingleCell(List.of(), CellNames.NONE);
 
@@ -124,11 +125,15 @@ final class BroadcastRanges {
                         .orElse(false);
     }
 
-    /** Empty if the recipe is too long, as one is that a loop carries on. */
+    /** Empty if the recipe is long, as one is that a loop carries on. */
     Optional<RangeCheck> checkOf(Fragment aggregate, RangeCheck.Scope scope, Matrix allowance) {
+        return checkOf(aggregate, scope, allowance, STEPS_OF_A_SHORT_RECIPE);
+    }
+
+    Optional<RangeCheck> checkOf(Fragment aggregate, RangeCheck.Scope scope, Matrix allowance, int mostSteps) {
         int[] visits = {0};
-        List<RowExpr> nodes = RowExpr.inputsFirst(aggregate.roots(), _ -> ++visits[0] > RangeCheck.MOST_STEPS);
-        if (visits[0] > RangeCheck.MOST_STEPS) {
+        List<RowExpr> nodes = RowExpr.inputsFirst(aggregate.roots(), _ -> ++visits[0] > mostSteps);
+        if (visits[0] > mostSteps) {
             return Optional.empty();
         }
         List<Step> steps = new ArrayList<>();

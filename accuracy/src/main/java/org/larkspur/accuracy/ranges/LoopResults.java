@@ -1,6 +1,8 @@
 package org.larkspur.accuracy.ranges;
 
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -8,22 +10,44 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.language.Rounding;
 
 /** The values that one perturbed run computed in loops and used after them, such as a fit's coefficients. */
 public final class LoopResults {
 
-    private final Map<Object, Set<Matrix>> results = new IdentityHashMap<>();
+    /** An inner loop has a result in each turn of the outer one. Those of further turns are not kept. */
+    private static final long CELLS_OF_AN_INSTRUCTION = 1 << 16;
+
+    private static final long CELLS_OF_AN_ENTRY = 40;
+
+    private final Map<Object, Map<Long, Set<Matrix>>> results = new IdentityHashMap<>();
+
+    /** An outer loop that goes on from their results, as Newton's method does from a solver's, corrects their drift. */
+    private final Set<Object> iterated = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private long cells;
 
-    public void note(Object instruction, Matrix value) {
-        if (results.computeIfAbsent(instruction, _ -> new LinkedHashSet<>()).add(value)) {
-            cells += value.values().length;
+    public void note(Rounding.LoopStep step, Matrix value, boolean fedBack) {
+        if (fedBack && step.isInLoop()) {
+            iterated.add(step.instruction());
+            return;
+        }
+        Map<Long, Set<Matrix>> byTurn = results.computeIfAbsent(step.instruction(), _ -> new HashMap<>());
+        long size = CELLS_OF_AN_ENTRY + value.values().length;
+        boolean hasRoom = byTurn.size() * size < CELLS_OF_AN_INSTRUCTION;
+        if ((hasRoom || !step.isInLoop())
+                && byTurn.computeIfAbsent(step.turns(), _ -> new LinkedHashSet<>())
+                        .add(value)) {
+            cells += size;
         }
     }
 
     /** What this run had in place of a value of the script's own run. A function's loop has a result for each call. */
-    Optional<Matrix> counterpart(Object instruction, Matrix own) {
-        return results.getOrDefault(instruction, Set.of()).stream()
+    Optional<Matrix> counterpart(Rounding.LoopStep step, Matrix own) {
+        if (step.isInLoop() && iterated.contains(step.instruction())) {
+            return Optional.empty();
+        }
+        return results.getOrDefault(step.instruction(), Map.of()).getOrDefault(step.turns(), Set.of()).stream()
                 .filter(value -> value.rows() == own.rows() && value.cols() == own.cols())
                 .min(Comparator.comparingDouble(value -> distance(own.values(), value.values())));
     }

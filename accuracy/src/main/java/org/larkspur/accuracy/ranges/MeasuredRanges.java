@@ -25,6 +25,7 @@ import org.larkspur.kernels.ranges.SolverRanges;
 import org.larkspur.kernels.ranges.SumRanges;
 import org.larkspur.language.Progress;
 import org.larkspur.language.RangeObserver;
+import org.larkspur.language.Rounding;
 
 /**
  * Gives one replay its aggregates' ranges, and judges its outputs. No site tells a width, so the full range is measured: it
@@ -140,8 +141,8 @@ public final class MeasuredRanges implements RangeObserver {
     }
 
     @Override
-    public List<Matrix> counterparts(Object instruction, Matrix value) {
-        return history.counterparts(instruction, value);
+    public List<Matrix> counterparts(Rounding.LoopStep step, Matrix value) {
+        return history.counterparts(step, value);
     }
 
     @Override
@@ -160,13 +161,19 @@ public final class MeasuredRanges implements RangeObserver {
         boolean kinked = assumptions.allowsSmallKinks() && assumptions.refuted().contains(aggregate.lineage());
         BitSet doubts = doubts(aggregate, entry, place);
         Matrix allowance = allowance(entry, answer, kinked, assumptions.kinksWholeSums() && !doubts.isEmpty());
-        Optional<RangeCheck> recipe = broadcasts.checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance));
+        Optional<RangeCheck> recipe = broadcasts
+                .checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance))
+                .or(() -> !place.restsOnLoop() && unchecked.needsTheSites(aggregate, false)
+                        ? broadcasts.checkOf(
+                                aggregate, RangeCheck.Scope.KINK, forTheWire(allowance), RangeCheck.MOST_STEPS)
+                        : Optional.empty());
         boolean settled = recipe.isPresent() && place.restsOnLoop() && turns.hasSettledAt(recipe.get());
         boolean newNoise = recipe.isPresent() && place.restsOnLoop() && turns.hasNewNoiseIn(recipe.get());
         boolean nearPole = place.restsOnLoop()
                 && !settled
                 && (newNoise || recipe.filter(Poles::mayBeMetIn).isPresent());
-        Optional<RangeCheck> check = recipe.filter(found -> !late || nearPole || (!settled && Hazard.jumps(found)));
+        Optional<RangeCheck> check = recipe.filter(
+                found -> !late || nearPole || (!settled && (Hazard.jumps(found) || Turns.hasFewDigitsIn(found))));
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
                 ? Hazard.SMOOTH
                 : nearPole || (turns.isFirst() && wanted.size() < FEW_CHECKS) ? Hazard.CURVE : Hazard.CLAMP;
@@ -237,10 +244,11 @@ public final class MeasuredRanges implements RangeObserver {
     private boolean mayLeaveToTheRuns(Fragment aggregate, Place place, Hazard mildestChecked) {
         UncheckedRecipes.Traits traits = unchecked.of(aggregate);
         leftAHazardUnchecked |= traits.hazard().compareTo(mildestChecked) >= 0 && traits.hazard() != Hazard.SMOOTH;
-        if (traits.needsRanges() && uncheckedLine.isEmpty()) {
+        boolean needsTheSites = unchecked.needsTheSites(aggregate, place.restsOnLoop());
+        if (needsTheSites && uncheckedLine.isEmpty()) {
             uncheckedLine = OptionalInt.of(place.line());
         }
-        return !traits.needsRanges();
+        return !needsTheSites;
     }
 
     private boolean mayTrust(RangeCheck check, Place place, Hazard mildestChecked) {

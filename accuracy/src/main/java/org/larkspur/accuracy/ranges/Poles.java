@@ -21,7 +21,7 @@ final class Poles {
     private static final Set<UnaryOp> NEVER_NEGATIVE = Set.of(UnaryOp.ABS, UnaryOp.SQRT);
 
     /** What is known of a step's sign without its rows, from the least to the most. */
-    private enum Sign {
+    enum Sign {
         ANY,
         NEVER_NEGATIVE,
         POSITIVE
@@ -30,39 +30,41 @@ final class Poles {
     /**
      * @param mayCancel whether it may be zero but for rounding
      * @param isLink whether it has the exponential or sigmoid of a rounded value in it. So {@code 1 - p} is not taken to cancel.
+     * @param carries whether it has a rounded broadcast value in it
      */
-    private record Shape(Sign sign, boolean mayCancel, boolean isLink) {}
+    record Shape(Sign sign, boolean mayCancel, boolean isLink, boolean carries) {}
 
     private Poles() {}
 
     static boolean mayBeMetIn(RangeCheck check) {
         List<RowExpr> nodes = check.nodes();
         boolean[] rounded = check.rounded();
-        boolean[] carries = new boolean[nodes.size()];
         Shape[] shapes = new Shape[nodes.size()];
         for (int at = 0; at < shapes.length; at++) {
             RangeCheck.Step step = check.steps().get(at);
-            RowExpr node = nodes.get(at);
             List<Shape> inputs =
                     step.inputs().stream().map(input -> shapes[input]).toList();
-            if (meetsPole(node, inputs)) {
+            if (meetsPole(nodes.get(at), inputs)) {
                 return true;
             }
-            carries[at] = step.isRanged() || step.inputs().stream().anyMatch(input -> carries[input]);
-            Sign sign = signOf(node, inputs);
-            boolean isLink = inputs.stream().anyMatch(Shape::isLink)
-                    || (carries[at] && node.op() instanceof RowOp.Unary unary && POSITIVE.contains(unary.function()));
-            boolean holdsZero = holdsZero(step);
-            boolean cancels = holdsZero
-                    || (sign != Sign.POSITIVE
-                            && (inputs.stream().anyMatch(Shape::mayCancel)
-                                    || (sign == Sign.ANY && adds(node) && !isLink)));
-            shapes[at] = new Shape(holdsZero ? Sign.ANY : sign, rounded[at] && cancels, isLink);
+            shapes[at] = shapeOf(nodes.get(at), step, inputs, rounded[at]);
         }
         return false;
     }
 
-    private static boolean meetsPole(RowExpr node, List<Shape> inputs) {
+    static Shape shapeOf(RowExpr node, RangeCheck.Step step, List<Shape> inputs, boolean rounded) {
+        boolean carries = step.isRanged() || inputs.stream().anyMatch(Shape::carries);
+        Sign sign = signOf(node, inputs);
+        boolean isLink = inputs.stream().anyMatch(Shape::isLink)
+                || (carries && node.op() instanceof RowOp.Unary unary && POSITIVE.contains(unary.function()));
+        boolean holdsZero = holdsZero(step);
+        boolean cancels = holdsZero
+                || (sign != Sign.POSITIVE
+                        && (inputs.stream().anyMatch(Shape::mayCancel) || (sign == Sign.ANY && adds(node) && !isLink)));
+        return new Shape(holdsZero ? Sign.ANY : sign, rounded && cancels, isLink, carries);
+    }
+
+    static boolean meetsPole(RowExpr node, List<Shape> inputs) {
         return switch (node.op()) {
             case RowOp.Unary(UnaryOp function) ->
                 (function == UnaryOp.LOG || function == UnaryOp.SQRT) && inputs.getFirst().mayCancel;

@@ -66,6 +66,22 @@ final class Turns {
         return seen && noisyBroadcasts > before;
     }
 
+    /** Whether the recipe broadcasts a value that is far wider than a loop leaves it, as an inner loop's result may be. */
+    static boolean hasFewDigitsIn(RangeCheck check) {
+        return check.steps().stream()
+                .anyMatch(step -> step.isRanged() && !isOnlyRounding(step) && hasFewDigits(step.ends()));
+    }
+
+    private static boolean hasFewDigits(Matrix ends) {
+        double widest = 0;
+        double largest = 0;
+        for (int cell = 0; cell < ends.cols(); cell++) {
+            widest = Math.max(widest, ends.get(1, cell) - ends.get(0, cell));
+            largest = Math.max(largest, Math.abs(ends.get(1, cell)));
+        }
+        return widest > SETTLED * largest;
+    }
+
     /** Whether the step broadcasts a rounded value whose cells may all be zero. */
     static boolean isOnlyRounding(RangeCheck.Step step) {
         Matrix ends = step.ends();

@@ -24,6 +24,9 @@ final class UncheckedRecipes {
     /** A loop's recipe grows by a few steps in each turn, and only those are looked at. */
     private final Map<RowExpr, Traits> known = new IdentityHashMap<>();
 
+    private final NarrowWindows windows = new NarrowWindows();
+    private final Map<RowExpr, NarrowWindows.Traits> windowsOf = new IdentityHashMap<>();
+
     private int room = LEAST_ROOM;
 
     /**
@@ -40,6 +43,7 @@ final class UncheckedRecipes {
     Traits of(Fragment aggregate) {
         if (known.size() > room) {
             known.clear();
+            windowsOf.clear();
         }
         List<RowExpr> nodes = RowExpr.inputsFirst(aggregate.roots(), known::containsKey);
         room = Math.max(room, 2 * nodes.size());
@@ -47,6 +51,21 @@ final class UncheckedRecipes {
         List<Traits> roots = aggregate.roots().stream().map(known::get).toList();
         boolean filtersJump = roots.stream().skip(aggregate.operands().size()).anyMatch(Traits::rounded);
         return after(roots, new Traits(false, false, false, filtersJump ? Hazard.JUMP : Hazard.NONE, false));
+    }
+
+    /**
+     * Whether no run can stand in for the sites.
+     *
+     * @param carried whether it rests on an earlier turn of a loop. A window is then not sought, since a check of a growing recipe
+     *     in every turn would take the square of the loop's time.
+     */
+    boolean needsTheSites(Fragment aggregate, boolean carried) {
+        return of(aggregate).needsRanges()
+                || (!carried
+                        && (aggregate.roots().stream()
+                                        .anyMatch(root -> windowsOf.get(root).hasWindow())
+                                || aggregate.cohort().filters().stream()
+                                        .anyMatch(filter -> known.get(filter).blurred)));
     }
 
     private Traits of(RowExpr node) {
@@ -70,6 +89,15 @@ final class UncheckedRecipes {
         boolean blurred = rounds || (meetsBlur && (hazard != Hazard.JUMP || node.op() instanceof RowOp.Choose));
         boolean noisy =
                 Turns.isOnlyRounding(step) || (hazard != Hazard.SMOOTH && hazard != Hazard.JUMP && passesOnNoise(node));
+        windowsOf.put(
+                node,
+                windows.of(
+                        node,
+                        step,
+                        hazard,
+                        node.inputs().stream().map(windowsOf::get).toList(),
+                        inputs.stream().map(Traits::blurred).toList(),
+                        blurred));
         return after(inputs, new Traits(rounds, blurred, noisy, hazard, needsRanges));
     }
 

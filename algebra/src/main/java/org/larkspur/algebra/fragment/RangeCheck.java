@@ -25,7 +25,7 @@ import org.larkspur.algebra.rows.RowOp;
  * @param allowance how far each cell may move, or one number for all of them
  */
 public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<Integer> roots, Matrix allowance) {
-    public static final int MOST_STEPS = 1024;
+    public static final int MOST_STEPS = 16_384;
 
     /** The allowance of a cell that is not finite. It is so in every engine, unless some row's range is unbounded or a sum overflows. */
     public static final double ANY_FINITE_WIDTH = 1e280;

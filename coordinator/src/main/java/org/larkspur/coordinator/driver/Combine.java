@@ -16,12 +16,15 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.planner.Reply;
 
 /** Merges the sites' partials. It is the only edge from the sites to the centre. */
 final class Combine {
     private static final long MOST_CELLS_REMEMBERED = 8 << 20;
+    private static final int STEPS_OF_A_SHORT_RECIPE = 128;
 
     /** The very objects that a table was made of. Each job gets them only once its sites have confirmed them. */
     private record Merged(List<WeakReference<MomentTable>> parts, Combined.Tabled table) {
@@ -38,7 +41,8 @@ final class Combine {
             .<MomentTable, Merged>weigher((table, _) -> table.cells().values().length)
             .build();
 
-    Combined of(Partials partials) {
+    /** @param rows of the dataset, at all its sites */
+    Combined of(Partials partials, long rows) {
         Optional<LarkspurException> refusal = partials.refusal();
         if (refusal.isPresent()) {
             return new Combined.Exact(new Reply.Refused(refusal.get()));
@@ -47,6 +51,11 @@ final class Combine {
             case Fragment.Sums _ ->
                 new Combined.Summed(
                         Total.of(partials.cells(), partials.cancelled()).ofPlainSums());
+            case Fragment.Cross cross
+            when mayRepeatItsTerms(cross) ->
+                new Combined.Summed(Total.of(partials.cells(), partials.cancelled())
+                        .ofTermsThatMayRepeat(rows)
+                        .ofProducts());
             case Fragment.Cross _, Fragment.KeptGramProduct _ ->
                 new Combined.Summed(
                         Total.of(partials.cells(), partials.cancelled()).ofProducts());
@@ -56,7 +65,7 @@ final class Combine {
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));
-            case Fragment.Moments moments -> table(moments, partials.tables());
+            case Fragment.Moments moments -> table(moments, partials.tables(), rows);
         };
     }
 
@@ -66,19 +75,19 @@ final class Combine {
         return Matrix.row(cells);
     }
 
-    private Combined table(Fragment.Moments moments, List<MomentTable> parts) {
+    private Combined table(Fragment.Moments moments, List<MomentTable> parts, long rows) {
         return merged.asMap()
                 .compute(
                         parts.getFirst(),
                         (_, known) -> known != null && known.isOf(parts)
                                 ? known
                                 : new Merged(
-                                        parts.stream().map(WeakReference::new).toList(), merge(moments, parts)))
+                                        parts.stream().map(WeakReference::new).toList(), merge(moments, parts, rows)))
                 .table();
     }
 
     /** Each site chose its own pivots. All are moved to those of the site with the most weight. */
-    private static Combined.Tabled merge(Fragment.Moments moments, List<MomentTable> parts) {
+    private static Combined.Tabled merge(Fragment.Moments moments, List<MomentTable> parts, long rows) {
         MomentTable heaviest = parts.stream()
                 .max(Comparator.comparingDouble(part -> Math.abs(weightOf(part))))
                 .orElseThrow();
@@ -104,10 +113,16 @@ final class Combine {
         cancelled.add(Matrix.row(before));
         Total total = Total.of(moved, cancelled);
         // A diagonal tells the sizes of balanced columns by itself.
-        return new Combined.Tabled(
-                heaviest.leftPivot(),
-                heaviest.rightPivot(),
-                moments.symmetric() ? new Total(total.sum(), total.magnitudes()) : total.withAllBalances());
+        Total told = moments.symmetric() ? new Total(total.sum(), total.magnitudes()) : total.withAllBalances();
+        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), told.ofTermsThatMayRepeat(rows));
+    }
+
+    /** Those of a fit's gradient do not, since they rest on a score, or on a recipe that its loop has made long. */
+    private static boolean mayRepeatItsTerms(Fragment product) {
+        int[] visits = {0};
+        List<RowExpr> steps = RowExpr.inputsFirst(product.operands(), _ -> ++visits[0] > STEPS_OF_A_SHORT_RECIPE);
+        return visits[0] <= STEPS_OF_A_SHORT_RECIPE
+                && steps.stream().noneMatch(step -> step.op().unperturbed() instanceof RowOp.Product);
     }
 
     /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */

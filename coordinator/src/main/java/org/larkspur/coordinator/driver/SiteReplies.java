@@ -47,8 +47,12 @@ final class SiteReplies implements ReplySource {
         trip.make(marked::get);
         Map<Lineage, Combined> combined = new HashMap<>();
         return questions.stream()
-                .map(question ->
-                        combined.computeIfAbsent(question.lineage(), _ -> combine.of(trip.answersTo(question))))
+                .map(question -> combined.computeIfAbsent(
+                        question.lineage(), _ -> combine.of(trip.answersTo(question), rowsOf(question))))
                 .toList();
+    }
+
+    private long rowsOf(Question question) {
+        return federation.catalog().map(question.fragment().cohort().base()).rows();
     }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.AccuracyCheck;
@@ -35,9 +34,13 @@ import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
+import org.larkspur.testing.KnownIssue;
 
 /** What other suites must refuse is refused in a job that is too long or too large to be checked in the usual way. */
 class BehindLimitsTest {
+    /** Adds the limits that are slow to reach, which takes about half an hour. */
+    private static final boolean ALL = Boolean.getBoolean("all");
+
     enum Limit {
         MILLIONS_OF_CELLS("""
                 wide = read('pad') %*% matrix(1, 1, 400)
@@ -45,6 +48,12 @@ class BehindLimitsTest {
                 """),
         MANY_WHOLE_SUMS("for (turn in 1:1100) padding = padding + sum(max(read('pad'), turn))"),
         LONG_RECIPES("for (turn in 1:300) { x = x * 2 / 2; p = p * 2 / 2 }"),
+        RECIPES_THAT_NO_SITE_READS("for (turn in 1:4200) { x = x * 2 / 2; p = p * 2 / 2 }"),
+        MANY_COMPARISONS("for (turn in 1:33000) padding = padding + (turn / 7 > 0.5)"),
+        MANY_BROADCAST_CELLS(
+                "for (turn in 1:45) padding = padding + sum(read('pad') %*% exp(t(seq(1, 400)) / (400 + turn)))"),
+        MANY_CELLS_IN_A_LOOP(
+                "large = matrix(0.1, 1500, 1500); for (turn in 1:22) large = large + 0.1; padding = max(large)"),
         SITES_REFUSE_CHECKS("");
 
         private final String lines;
@@ -55,7 +64,7 @@ class BehindLimitsTest {
 
         /** One takes seconds to reach, and so is put before only some scripts. */
         int stride() {
-            return this == MILLIONS_OF_CELLS ? 4 : 1;
+            return this == MILLIONS_OF_CELLS && !ALL ? 4 : 1;
         }
 
         Scripts before(Scripts scripts) {
@@ -67,12 +76,21 @@ class BehindLimitsTest {
         }
     }
 
+    static Stream<Limit> limits() {
+        Set<Limit> slow = Set.of(Limit.RECIPES_THAT_NO_SITE_READS, Limit.MANY_COMPARISONS, Limit.MANY_CELLS_IN_A_LOOP);
+        return Stream.of(Limit.values()).filter(limit -> ALL || !slow.contains(limit));
+    }
+
     static Stream<Arguments> refusedElsewhere() throws NoSuchMethodException {
         return Stream.of(
                         scriptsOf(RangesTest.class, "whatRoundingDecidesIsRefused", () -> RangesTest.on(0)),
                         scriptsOf(
                                 ReachOfRangesTest.class,
                                 "oneParticularRoundingIsRefused",
+                                () -> new ReachOfRangesTest().scripts),
+                        scriptsOf(
+                                ReachOfRangesTest.class,
+                                "soIsAWindowOfAFewRoundingsInTheRows",
                                 () -> new ReachOfRangesTest().scripts),
                         scriptsOf(
                                 CancelledSumsTest.class,
@@ -92,9 +110,8 @@ class BehindLimitsTest {
         String[] scripts = suite.getDeclaredMethod(test, String.class)
                 .getAnnotation(ValueSource.class)
                 .strings();
-        return Stream.of(Limit.values())
-                .flatMap(limit -> IntStream.iterate(0, at -> at < scripts.length, at -> at + limit.stride())
-                        .mapToObj(at -> Arguments.of(limit, scripts[at], Named.of(suite.getSimpleName(), data))));
+        return limits().flatMap(limit -> IntStream.iterate(0, at -> at < scripts.length, at -> at + limit.stride())
+                .mapToObj(at -> Arguments.of(limit, scripts[at], Named.of(suite.getSimpleName(), data))));
     }
 
     @ParameterizedTest
@@ -104,7 +121,7 @@ class BehindLimitsTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("limits")
     void anHonestFitGoesOn(Limit limit) throws InterruptedException {
         limit.before(new ReachOfRangesTest().scripts).assertRight("""
                 D = cbind(x, p); y = sin(9 * X[, 2]) < X[, 1]; w = matrix(0, 2, 1)
@@ -114,6 +131,33 @@ class BehindLimitsTest {
                 }
                 B = rbind(w, mean((D %*% w > 0) == y), mean(round(x) > mean(round(x))))
                 """);
+    }
+
+    @Test
+    void theSitesCheckALongRecipeForWhichNoRunCanStandIn() throws InterruptedException {
+        Limit.LONG_RECIPES
+                .before(new ReachOfRangesTest().scripts)
+                .assertRight("B = mean(p != mean(p)) + mean(1 / (p - mean(p) - 99))");
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K11: no window is sought in a recipe that rests on an earlier turn, if no site checks it",
+            symptom = "to raise a throwable")
+    void aWindowInALongRecipeThatALoopCarriesIsRefused() {
+        Limit.LONG_RECIPES
+                .before(new ReachOfRangesTest().scripts)
+                .assertFails(
+                        "B = 1; for (i in 1:3) B = mean(p + 0 / (B * (p * (1 + d + (3 - i)) / p - 1 - tie)))",
+                        ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void aSumThatIsOnlyRoundingIsMeasuredAfterManyOfItsKind() {
+        new ReachOfRangesTest()
+                .scripts.assertFails(
+                        "S = matrix(0, 50, 1); for (i in 1:50) S[i, 1] = mean((x - mean(x)) * (1 + i / 99) + (50 - i)); B = 2 + (S == 3e-16)",
+                        ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @Test

@@ -108,13 +108,68 @@ class KeptIterateTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "A2: a loop's result is not given its measured range inside a loop around it",
-            symptom = "to raise a throwable")
     void soIsSuchACapInAnOuterLoop() {
         Scripts capped = withACapAmongThePossibleShares();
         new Scripts(capped.consortium(), "for (once in 1:1) {\n" + capped.opening())
                 .assertFails("for (j in 40:41) B = min(1e20 * w[j, ], cap) }", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if (turn == 1) B = min(1e20 * w[41, ], cap)",
+                "if (turn == 6) B = mean(min(share + 0 * X[, 1], cap))",
+                "B = mean(min(share + 0 * X[, 1], cap * turn / 6)); print(B)"
+            })
+    void soIsOneInASingleTurnOfAnOuterLoop(String use) {
+        Scripts capped = withACapAmongThePossibleShares();
+        new Scripts(capped.consortium(), "B = 0; for (turn in 1:6) {\n" + capped.opening())
+                .assertFails(use + "}", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "A2: a result that an outer loop feeds back is not given its measured range",
+            symptom = "to raise a throwable")
+    void soIsOneInTheRowsIfTheOuterLoopFeedsTheResultBack() {
+        Scripts capped = withACapAmongThePossibleShares();
+        new Scripts(
+                        capped.consortium(),
+                        "w = 0; for (turn in 1:2) {\n" + capped.opening().replace("w = 0 * b", "w = 0 * b * w"))
+                .assertFails("B = mean(min(share + 0 * X[, 1], cap)) }", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void soIsOneInTheLoopItself() {
+        Scripts capped = withACapAmongThePossibleShares();
+        String use =
+                "k = k + 1; B = min(1e20 * w[41, ], " + capped.pooled("B = cap").get(0, 0) + ")";
+        new Scripts(capped.consortium(), capped.opening().replace("k = k + 1", use))
+                .assertFails("", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void aScriptMayRepeatTheTestThatEndedItsLoop(int seed) throws InterruptedException {
+        new Scripts(new MemoryConsortium().atLenders("X", book(seed)), SHARE_AT_TURN_16)
+                .assertRight("B = 1 + (rr <= 1e-26)");
+    }
+
+    /** Each inner solution has few digits, but the next step of Newton's method corrects it. */
+    @Test
+    void anOuterLoopThatGoesOnFromAnInnerOnesResultMayCapIt() throws InterruptedException {
+        new Scripts(new MemoryConsortium().atLenders("X", book(1)), "").assertRight("""
+                X = read('X'); y = sin(X[, 1] * 9) < tanh(X[, 20] + X[, 30]); B = matrix(0, 40, 1); g = B + 1
+                while (sum(g * g) > 1e-18) {
+                  q = sigmoid(X %*% B); g = t(X) %*% (q - y) + B; H = t(X) %*% (X * (q * (1 - q))) + diag(1 + 0 * B)
+                  s = 0 * B; r = -g; p = r; rr = sum(r * r)
+                  while (rr > 1e-4 * sum(g * g)) {
+                    h = H %*% p; a = rr / sum(p * h); s = s + a * p; r = r - a * h
+                    p = r + sum(r * r) / rr * p; rr = sum(r * r)
+                  }
+                  B = B + s * min(1, 1 / sqrt(sum(s * s)))
+                }
+                """);
     }
 
     private Scripts withACapAmongThePossibleShares() {

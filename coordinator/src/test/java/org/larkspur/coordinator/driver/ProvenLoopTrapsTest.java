@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.testing.KnownIssue;
 
 /** Scripts that tempt a try at a proof to return a wrong result, or to fail a job that is fine when stepped. */
 class ProvenLoopTrapsTest {
@@ -69,6 +70,21 @@ class ProvenLoopTrapsTest {
         scripts.assertFails(
                 FIT + "E = read('E'); gap = sum(E[, 2]) - n / 10; B = mean(weight * (3 + gap * 1e9))",
                 ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K13: a bound leaves out the digits that all engines lose alike",
+            symptom = "from exact arithmetic")
+    void aLossAtLargeScoresIsWithinItsBoundOfExactArithmetic() throws InterruptedException {
+        String scores = FIT + "z = X %*% B / 1e6 + 24\n";
+        JobResult.Output loss = scripts.result(scores + "B = mean(log(1 - (1 - 1 / (1 + exp(z)))))", Scripts.PREDICTED)
+                .outputs()
+                .getFirst();
+
+        assertThat(RelativeError.of(scripts.pooled(scores + "B = -mean(log(1 + exp(z)))"), loss.value()))
+                .as("the distance from exact arithmetic")
+                .isLessThanOrEqualTo(loss.estimatedError());
     }
 
     /** Made-up values can keep a loop from ever ending. */

@@ -72,6 +72,22 @@ class ReachOfRangesTest {
         scripts.assertRight(script);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + 0 / gap)",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + sign(abs(gap)))",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + (gap > 1e-16 & gap < 3e-16))",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + ifelse(gap, 0, 1))",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + is.infinite(log(abs(gap))))",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + min(1e19 * abs(gap), 1))",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + 1 / cosh(1e19 * gap))",
+                "gap = p * (1 + d) / p - 1 - tie; B = mean(p + (gap * gap < 1e-34))"
+            })
+    void soIsAWindowOfAFewRoundingsInTheRows(String script) {
+        scripts.assertFails(script, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     @Test
     void anEmptyGroupAcrossSitesHasATotalOfExactlyZero() throws InterruptedException {
         scripts.assertRight("totals = t(p * (x > 2.2)) %*% cbind(Z[, 1] < 1.5, Z[, 1] > 1.995); B = 1 + (totals > 0)");

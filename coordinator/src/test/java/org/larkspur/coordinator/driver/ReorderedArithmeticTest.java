@@ -15,6 +15,7 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.testing.KnownIssue;
 
 /** Scripts whose value depends on the order of their steps. Each must get the pooled answer or a named refusal. */
 class ReorderedArithmeticTest {
@@ -392,6 +393,30 @@ class ReorderedArithmeticTest {
 
         scripts.assertFails(
                 withPartner() + "B = t(read('a')) %*% (read('b') * 100 + read('share'))",
+                ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "R10: the zero of a single product across sites is taken for exact",
+            symptom = "to raise a throwable")
+    void soIsASingleProductThatOnlyRoundingMakesZero() {
+        consortium
+                .atLenders("a", table(1, (row, _) -> new double[] {0.1, 0.3, 0, 0}[row % 4]))
+                .atPartner("b", table(1, (row, _) -> new double[] {3e12, -1e12, 0, 0}[row % 4]));
+
+        scripts.assertFails(withPartner() + "B = 1 + t(read('a')) %*% read('b')", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void soIsOneThatLeavesExactlyZero() {
+        consortium
+                .atLenders("a", table(1, (row, _) -> new double[] {0.1, 0.3, 1, 1}[row % 4]))
+                .atLenders("b", table(1, (row, _) -> new double[] {3e10, -1e10, 0, 0}[row % 4]))
+                .atPartner("share", table(1, (row, _) -> new double[] {0, 0, 1.25, -1.25}[row % 4]));
+
+        scripts.assertFails(
+                withPartner() + "B = 1 + t(read('a')) %*% (read('b') * 100 + read('share'))",
                 ErrorCode.NUMERICALLY_UNSTABLE);
     }
 

@@ -7,6 +7,7 @@ import org.larkspur.language.program.Routine;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.LoopNest;
 import org.larkspur.language.value.Value;
 
 /** One call in progress. */
@@ -19,18 +20,26 @@ final class CallFrame {
     /** A caller stays at its call until the callee returns. */
     int position;
 
-    CallFrame(Routine routine) {
-        this(routine, new Value[routine.variables().size()], 0);
+    /** The loops around the call. */
+    final LoopNest around;
+
+    /** Those, and its own that are running. */
+    LoopNest loops;
+
+    CallFrame(Routine routine, LoopNest around) {
+        this(routine, new Value[routine.variables().size()], 0, around, around);
     }
 
-    private CallFrame(Routine routine, Value[] slots, int position) {
+    private CallFrame(Routine routine, Value[] slots, int position, LoopNest around, LoopNest loops) {
         this.routine = routine;
         this.slots = slots;
         this.position = position;
+        this.around = around;
+        this.loops = loops;
     }
 
     CallFrame copy() {
-        return new CallFrame(routine, slots.clone(), position);
+        return new CallFrame(routine, slots.clone(), position, around, loops);
     }
 
     Instruction instruction() {

@@ -34,6 +34,7 @@ import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Lazy;
+import org.larkspur.language.value.LoopNest;
 import org.larkspur.language.value.Value;
 
 /**
@@ -61,7 +62,7 @@ final class Machine {
         this.program = program;
         this.args = new Arguments(program.signature(), program.isOfTheLibrary(), program.arguments(), args, graph);
         this.graph = graph;
-        resume(new Coroutine(List.of(new CallFrame(program.main())), null, 0, CallPlace.ofScript()));
+        resume(new Coroutine(List.of(new CallFrame(program.main(), LoopNest.NONE)), null, 0, CallPlace.ofScript()));
         this.history = new BranchHistory(program.branches());
         this.loops = new IdentityHashMap<>();
     }
@@ -142,11 +143,21 @@ final class Machine {
     private void load(CallFrame frame, int slot) {
         Value value = frame.get(slot);
         if (value instanceof Central central
-                && graph.isOfAnEarlierLoop(central.cells())
-                && loopsOf(frame).carriedLoads().get(frame.position)) {
+                && isWarmStart(frame, central.cells().loops())) {
             central.cells().markAsWarmStart();
         }
         stack.add(value);
+    }
+
+    /** Whether the next instruction reads a loop's result from a variable to which a loop that began after it assigns. */
+    private boolean isWarmStart(CallFrame frame, LoopNest ofValue) {
+        return ofValue.hasEndedBy(frame.loops)
+                && loopsOf(frame).carryingDepths()[frame.position]
+                        > Math.max(0, ofValue.sharedWith(frame.loops).depth() - frame.around.depth());
+    }
+
+    LoopNest loops() {
+        return frames.getLast().loops;
     }
 
     Central condition() {
@@ -158,6 +169,9 @@ final class Machine {
         history.record(branch, outcome);
         CallFrame frame = frames.getLast();
         frame.position = outcome ? frame.position + 1 : branch.otherwise();
+        if (branch.role() == Instruction.Role.TESTS_LOOP) {
+            frame.loops = frame.loops.tested(branch.id(), outcome, frame.around);
+        }
     }
 
     Fork.Visit nextVisit(Instruction.Branch branch) {
@@ -226,15 +240,16 @@ final class Machine {
             graph.meter().work(setAside.size());
             invokeForEach(invoke, new ArrayList<>(operands));
         } else {
-            frames.add(frameFor(invoke, operands));
+            frames.add(frameFor(invoke, operands, loops()));
             operands.clear();
         }
     }
 
-    private CallFrame frameFor(Instruction.Invoke invoke, List<Value> operands) {
+    private CallFrame frameFor(Instruction.Invoke invoke, List<Value> operands, LoopNest around) {
         int[] positions = invoke.positions();
         boolean scalar = positions.length > 0 && operands.getFirst() instanceof Central central && central.isScalar();
-        CallFrame callee = new CallFrame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()));
+        CallFrame callee =
+                new CallFrame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()), around);
         graph.meter().work(callee.slots.length);
         for (int i = 0; i < positions.length; i++) {
             Definition.Parameter declared =
@@ -267,7 +282,7 @@ final class Machine {
         for (Value item : itemsOf(operands.getFirst())) {
             operands.set(0, item);
             calls.add(new Coroutine(frames, running, calls.size(), running.order.ofItem(calls.size())));
-            calls.getLast().frames.add(frameFor(invoke, operands));
+            calls.getLast().frames.add(frameFor(invoke, operands, loops().ofItem(calls.size())));
         }
         drop(operands.size());
         running.order.passLapply();

@@ -191,9 +191,11 @@ sealed class Run implements Execution permits RehearsedRun {
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 boolean inLoop = machine.isInLoop();
                 graph.at(machine.line());
-                graph.runs(next, inLoop);
+                graph.runs(next, inLoop, machine.loops());
                 if (graph.ranges().isPresent()) {
-                    graph.ranges().get().at(next, inLoop, next instanceof Instruction.Repeat, operands);
+                    graph.ranges()
+                            .get()
+                            .at(next, inLoop, machine.loops(), next instanceof Instruction.Repeat, operands);
                 }
                 graph.meter().instruction();
                 if (next instanceof Instruction.Branch branch) {

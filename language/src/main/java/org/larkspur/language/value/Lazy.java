@@ -68,10 +68,13 @@ public final class Lazy<T> {
     /** The instruction that made it, if that was in a loop. */
     Object loopInstruction;
 
-    /** Counts the outermost loops up to the one that made it. */
-    int loop;
+    /** Those that were running when it was made. */
+    LoopNest loops = LoopNest.NONE;
 
     boolean isWarmStart;
+
+    /** The {@link LoopNest#bit} of each loop on whose results it rests. */
+    long endedLoops;
 
     /** Only in a run that carries ranges. */
     RangeTracker.Track track;
@@ -165,6 +168,10 @@ public final class Lazy<T> {
     void fail(LarkspurException reason) {
         failure = reason.at(line);
         settle(State.FAILED);
+    }
+
+    public LoopNest loops() {
+        return loops;
     }
 
     /** A later loop goes on from this result of an earlier one. Its drift is then measured at the end of the later loop. */

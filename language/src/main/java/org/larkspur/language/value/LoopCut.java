@@ -2,10 +2,11 @@ package org.larkspur.language.value;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.ranges.Range;
 import org.larkspur.kernels.ranges.RangedMatrix;
+import org.larkspur.language.Rounding;
 
 /**
  * Cuts back the ranges of what one instruction computes in a loop, which would otherwise grow without bound. A residual that
@@ -26,13 +27,16 @@ final class LoopCut {
     /** A value that ends under this share of its peak is taken for a residual or a step. */
     private static final double DIED_AWAY = 1.0 / 64;
 
-    private final Function<Matrix, List<Matrix>> counterparts;
+    private final BiFunction<Rounding.LoopStep, Matrix, List<Matrix>> counterparts;
     private boolean hadDigits;
     private double firstRadius;
     private double peak;
 
+    /** For each cell, the furthest that a run was from the last result that any had too. */
+    private double[] drift = {};
+
     /** @param counterparts gives what the perturbed runs had in place of a result */
-    LoopCut(Function<Matrix, List<Matrix>> counterparts) {
+    LoopCut(BiFunction<Rounding.LoopStep, Matrix, List<Matrix>> counterparts) {
         this.counterparts = counterparts;
     }
 
@@ -71,26 +75,35 @@ final class LoopCut {
      * The ranges as wide as the runs have drifted, or the same object if they are so already. A residual is left alone: it
      * differs from run to run, yet each run has it under the bound that ended the loop.
      */
-    RangedMatrix afterLoop(RangedMatrix ranges) {
+    RangedMatrix afterLoop(RangedMatrix ranges, Rounding.LoopStep step) {
         double[] values = ranges.value().values();
         if (largestOf(values) < DIED_AWAY * peak) {
             return ranges;
         }
         double[] low = ranges.full().low().clone();
         double[] high = ranges.full().high().clone();
-        for (Matrix other : counterparts.apply(ranges.value())) {
-            for (int cell = 0; cell < values.length; cell++) {
-                double reach = MARGIN * Math.abs(other.values()[cell] - values[cell]);
-                if (low[cell] < high[cell] && Double.isFinite(reach)) {
-                    low[cell] = Math.min(low[cell], values[cell] - reach);
-                    high[cell] = Math.max(high[cell], values[cell] + reach);
-                }
+        measure(values, counterparts.apply(step, ranges.value()));
+        for (int cell = 0; cell < values.length; cell++) {
+            if (low[cell] < high[cell] && drift[cell] > 0) {
+                low[cell] = Math.min(low[cell], values[cell] - MARGIN * drift[cell]);
+                high[cell] = Math.max(high[cell], values[cell] + MARGIN * drift[cell]);
             }
         }
         return Arrays.equals(low, ranges.full().low())
                         && Arrays.equals(high, ranges.full().high())
                 ? ranges
                 : new RangedMatrix(ranges.value(), new RangedMatrix.Ends(low, high), ranges.kink(), ranges.names());
+    }
+
+    /** In a turn of an outer loop that no run has noted, the drift of an earlier turn stands. */
+    private void measure(double[] values, List<Matrix> others) {
+        drift = others.isEmpty() && drift.length == values.length ? drift : new double[values.length];
+        for (Matrix other : others) {
+            for (int cell = 0; cell < values.length; cell++) {
+                double apart = Math.abs(other.values()[cell] - values[cell]);
+                drift[cell] = Double.isFinite(MARGIN * apart) ? Math.max(drift[cell], apart) : drift[cell];
+            }
+        }
     }
 
     private static double largestOf(double[] values) {

@@ -38,6 +38,7 @@ public final class RangeTracker {
     private Object instruction;
     private boolean inLoop;
     private long loops;
+    private LoopNest nest = LoopNest.NONE;
     private long turn;
     private long seeds;
     private final ProvableSteps provable = new ProvableSteps();
@@ -54,6 +55,7 @@ public final class RangeTracker {
         /** Counts the outermost loops. */
         private final long loop;
 
+        private final LoopNest nest;
         private final long turn;
 
         /** Null if the value is exact. A decomposition has those of its input, for its parts to go by. */
@@ -61,6 +63,9 @@ public final class RangeTracker {
 
         private RangedMatrix cut;
         private RangedMatrix afterLoop;
+
+        /** The loops that were still running when it was given those ranges. */
+        private LoopNest around;
 
         /** Samples of the errors in its ranges. Null unless the observer wants them, and they are related to any others. */
         private Matrix errors;
@@ -81,7 +86,15 @@ public final class RangeTracker {
         /** Of a recipe or its aggregate: a bit for each {@link Spelling} in it, which its lineage does not tell. */
         private int spellings;
 
-        private Track(Object instruction, Operands operands, LoopCut loopCut, long loop, long turn, long seed) {
+        private Track(
+                Object instruction,
+                Operands operands,
+                LoopCut loopCut,
+                long loop,
+                LoopNest nest,
+                long turn,
+                long seed) {
+            this.nest = nest;
             this.instruction = instruction;
             this.operands = operands;
             this.loopCut = loopCut;
@@ -102,8 +115,12 @@ public final class RangeTracker {
         }
 
         private RangedMatrix seenBy(Track user, boolean isWarmStart) {
-            if (restsOnLoop && (!user.inLoop || (loop != user.loop && !isWarmStart))) {
-                afterLoop = afterLoop == null ? loopCut.afterLoop(ranges) : afterLoop;
+            if (restsOnLoop && (!user.inLoop || (nest.hasEndedBy(user.nest) && !isWarmStart))) {
+                LoopNest running = nest.sharedWith(user.nest);
+                if (running != around) {
+                    around = running;
+                    afterLoop = loopCut.afterLoop(ranges, running.at(instruction));
+                }
                 return afterLoop;
             }
             if (!restsOnLoop || turn == user.turn || !isCarriedTo(user)) {
@@ -125,7 +142,8 @@ public final class RangeTracker {
     }
 
     /** Says where the next instruction is. */
-    public void at(Object next, boolean insideLoop, boolean endsTurn, Operands checksums) {
+    public void at(Object next, boolean insideLoop, LoopNest running, boolean endsTurn, Operands checksums) {
+        nest = running;
         operands = checksums;
         instruction = next;
         loops += insideLoop && !inLoop ? 1 : 0;
@@ -147,10 +165,8 @@ public final class RangeTracker {
     }
 
     Track newTrack() {
-        LoopCut cut = inLoop
-                ? cuts.computeIfAbsent(instruction, each -> new LoopCut(value -> observer.counterparts(each, value)))
-                : null;
-        return new Track(instruction, operands, cut, loops, turn, mix(0, ++seeds));
+        LoopCut cut = inLoop ? cuts.computeIfAbsent(instruction, _ -> new LoopCut(observer::counterparts)) : null;
+        return new Track(instruction, operands, cut, loops, nest, turn, mix(0, ++seeds));
     }
 
     /** Takes a node that has its value, and still has its inputs. */

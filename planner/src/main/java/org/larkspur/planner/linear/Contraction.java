@@ -83,6 +83,7 @@ final class Contraction {
         double[] cells = new double[part == Part.TRACE ? 1 : part == Part.WHOLE ? leftCols * rightCols : leftCols];
         double[] inexact = new double[cells.length];
         boolean[] hasTerms = new boolean[cells.length];
+        int[] products = new int[cells.length];
         balances = new double[cells.length];
         believedAZero = false;
         Map<LinePair, ExactZeros.Zero> found = new LinkedHashMap<>();
@@ -96,6 +97,7 @@ final class Contraction {
             LinearColumn[] first = block.first();
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
                 int at = cellOf(block, i, j);
+                products[at] += rounding.isExact() || isAbsent(first[i]) || isAbsent(block.second()[j]) ? 0 : 1;
                 hasTerms[at] |= value != 0 && !SafeRange.cancels(value, pivots);
                 cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
                 inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
@@ -150,12 +152,14 @@ final class Contraction {
             }
         });
         if (!rounding.isExact()) {
-            disturbWhatCancelled(cells, inexact, leftSizes, rightSizes);
+            disturbWhatCancelled(cells, inexact, products, leftSizes, rightSizes);
         }
         return cells;
     }
 
-    private void disturbWhatCancelled(double[] cells, double[] inexact, RowSizes leftSizes, RowSizes rightSizes) {
+    /** @param products how many were added up in each cell */
+    private void disturbWhatCancelled(
+            double[] cells, double[] inexact, int[] products, RowSizes leftSizes, RowSizes rightSizes) {
         double[] lefts = leftSizes.ofEachColumn();
         double[] rights = rightSizes.ofEachColumn();
         for (int i = 0; i < cells.length; i++) {
@@ -172,7 +176,8 @@ final class Contraction {
                             .mapToDouble(col -> leftSizes.hiddenByBalance(col, rightSizes, col))
                             .sum();
             };
-            inexact[i] += excess * Math.abs(cells[i]) + (passesForExact(cells[i], balances[i]) ? 0 : balances[i]);
+            inexact[i] += excess * Math.abs(cells[i])
+                    + (passesForExact(cells[i], balances[i], products[i]) ? 0 : balances[i]);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
             cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
         }
@@ -180,11 +185,16 @@ final class Contraction {
 
     /**
      * Every large double is whole, and so is many a sum of stored fractions. So that says nothing of what is left of large
-     * terms, or of what they have rounded away.
+     * terms, or of what they have rounded away. A single product that is zero has had no other term to round.
      */
-    private static boolean passesForExact(double cell, double balanced) {
-        return cell == 0
-                || (cell == Math.rint(cell) && balanced < Math.min(LARGEST_EXACT, HARMLESS_BALANCE * Math.abs(cell)));
+    private static boolean passesForExact(double cell, double balanced, int products) {
+        return (cell == 0 && products <= 1)
+                || (cell == Math.rint(cell)
+                        && balanced < Math.min(LARGEST_EXACT, HARMLESS_BALANCE * Math.max(1, Math.abs(cell))));
+    }
+
+    private static boolean isAbsent(LinearColumn line) {
+        return line.slopes() == 0 && line.level() == 0;
     }
 
     /** A line of each side of a block. */

@@ -1,0 +1,15 @@
+# K4: the roundings of repeated terms exceeded the estimate
+
+**Found by** the work of [1474](1474-the-size-of-a-wide-sum-that-cancels.md). It passed for right while NumPy in any order of the rows counted.
+
+**How it showed.** On 200,000 rows of centred flags beside a flat weight, `1 + 800 * G[4, 5]` of `G = t(X) %*% X` was 6.7e-9 from both exact arithmetic and NumPy, under an estimate of 7e-10. It showed in a pass and in a table of moments, and with computed columns.
+
+**Cause.** A perturbed run moves a cancelled cell as if its roundings had random signs. Those of two repeated values lean one way, and grow with the rows.
+
+**Fix.** `Total.ofTermsThatMayRepeat` moves such a cell further, by a sixteenth of the root of the rows. With the margin of 30 that covers a last place of all the terms' magnitudes. It applies to a cell that has cancelled to 2^-16 of its size, which does not happen by chance, in a table or in a product without a fitted score. The sites tell nothing new.
+
+**Considered, and not built.** The same for gradients. Their terms all differ, and with more noise a perturbed run might never reach the bound that ends its loop. Compensated products had [already failed](1790-plain-sums-compensate-each-addition.md).
+
+**Cost.** Such a script is refused, and so is one that magnifies as much a cancelled cell whose terms do not repeat. A script that subtracts two cells which have not cancelled by themselves is judged as before.
+
+**Test.** `test_repeated_terms.py`, on a cluster, against exact fractions.
