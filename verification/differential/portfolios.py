@@ -1,6 +1,5 @@
 """The grammar of `scripts.py` on aged books, with text columns, `lapply`, folds and long fits."""
 
-from collections.abc import Callable
 from random import Random
 
 import numpy as np
@@ -9,8 +8,6 @@ from . import aging, books
 from .draft import SCALAR, Cohort, Draft, Shape
 from .functions import Undefined
 from .scripts import Grammar
-
-Production = Callable[[Shape, Cohort, int], str]
 
 # Each leaves its coefficients in {w}.
 LONG_FITS = (
@@ -61,7 +58,7 @@ class PortfolioGrammar(Grammar):
     def aggregate(self, shape: Shape, depth: int) -> str:
         if self.chance(0.55):
             return super().aggregate(shape, depth)
-        ways: list[Production] = [self.of_closed_loans] * 9 + [self.over_folds] * 5 + [self.for_each_segment] * 5
+        ways = [self.of_closed_loans] * 9 + [self.over_folds] * 5 + [self.for_each_segment] * 5
         ways += [self.by_level] * 3 + [self.long_fit]
         matrix = self.pick(ways)(Shape(1, 1) if shape == SCALAR else shape, self.draft.everyone, min(depth, 2))
         return f"as.scalar({matrix})" if shape == SCALAR else matrix
