@@ -75,7 +75,7 @@ def test_a_site_with_generated_rows_is_closed_by_either_way_of_publishing(tmp_pa
         assert cluster.run("library:count", {"data": "book", "columns": "c1"}).completed
 
         as_format_1(cluster)
-        cluster.command("up")
+        assert "running nodes are of an earlier release" in cluster.command("up").stderr
         assert not admits_own_script(cluster)
         assert admits_own_script(cluster, "loans", sites=["lender-03", "lender-04"])
     finally:

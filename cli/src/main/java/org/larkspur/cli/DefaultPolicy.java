@@ -18,8 +18,12 @@ public final class DefaultPolicy {
     private DefaultPolicy() {}
 
     public static SitePolicy of(boolean rowsAreGenerated) {
-        return SitePolicy.OPEN.withScripts(
-                rowsAreGenerated ? Set.of(LIBRARY, SitePolicy.ANY_WHILE_GENERATED) : Set.of(LIBRARY));
+        return SitePolicy.OPEN.withScripts(scripts(LIBRARY, rowsAreGenerated));
+    }
+
+    /** @param library the entry that admits it */
+    public static Set<String> scripts(String library, boolean rowsAreGenerated) {
+        return rowsAreGenerated ? Set.of(library, SitePolicy.ANY_WHILE_GENERATED) : Set.of(library);
     }
 
     /** Must come before the site is handed any file, so that no job finds the file's rows under the open policy. */

@@ -69,6 +69,10 @@ public final class LocalCluster {
                 RunFolderFormat.replaceOldDefault(node.policy(), generated, notices);
             }
             format.markCurrent();
+            if (isAnythingRunning()) {
+                notices.println(
+                        "The running nodes are of an earlier release, and may refuse jobs until you run 'larkspur cluster down' and 'larkspur cluster up'.");
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.PrivateFile;
+import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.SitePolicy;
 
 /**
@@ -27,7 +28,9 @@ public record RunFolderFormat(Path folder) {
             throws IOException {
         SitePolicy policy = SitePolicy.read(policyFile);
         if (policy.withMaskedJoins(Set.of()).equals(SitePolicy.OPEN)) {
-            policy.withScripts(DefaultPolicy.of(rowsAreGenerated).scripts()).write(policyFile);
+            // A site of the earlier release may still run, and would take a bare "library" for its own, for good.
+            policy.withScripts(DefaultPolicy.scripts(LibraryConsent.ENTRY, rowsAreGenerated))
+                    .write(policyFile);
             if (!rowsAreGenerated) {
                 notices.printf(
                         "%s admitted any script on your own rows. It now admits only the library.%n", policyFile);
