@@ -94,7 +94,7 @@ public final class Evaluator implements AutoCloseable {
      */
     public CompletableFuture<List<Verdict>> evaluate(
             AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work, long planBytes) {
-        KeptValues kept = attempts.computeIfAbsent(attempt, _ -> new KeptValues(memory));
+        KeptValues kept = keptBy(attempt);
         Request request = new Request(attempt, analyst, snapshot, new Rules(threshold), kept, kept.newDrafts(), true);
         List<Inspection> inspections = work.fragments().stream()
                 .map(fragment -> Inspection.of(request, fragment))
@@ -222,6 +222,11 @@ public final class Evaluator implements AutoCloseable {
             default -> moments.evaluate(request, (Fragment.Moments) fragment);
         };
         return verdict.exceptionally(Declined::verdictOf);
+    }
+
+    /** They last until the attempt is {@linkplain #discard discarded}. */
+    public KeptValues keptBy(AttemptId attempt) {
+        return attempts.computeIfAbsent(attempt, _ -> new KeptValues(memory));
     }
 
     /** Whether a step of the attempt is in the scan, or waits for its turn there. */

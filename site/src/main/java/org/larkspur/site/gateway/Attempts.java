@@ -402,6 +402,7 @@ final class Attempts {
                             question.threshold()),
                     rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
+            lease.script().chargeRecipesTo(evaluator.keptBy(attempt));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }

@@ -22,6 +22,8 @@ public final class KeptValues {
     private final Set<RowOp.RandomFold> folds = ConcurrentHashMap.newKeySet();
     private final List<KeptValue> unnamed = new ArrayList<>();
     private final List<Runnable> cleanUps = new ArrayList<>();
+    private long recipeBytes;
+    private Runnable forgetRecipes = () -> {};
     private long steps;
     private volatile boolean closed;
     private volatile Object leader = new Object();
@@ -56,6 +58,21 @@ public final class KeptValues {
             cleanUp.run();
         } else {
             cleanUps.add(cleanUp);
+        }
+    }
+
+    /**
+     * Pays for the values' recipes, in place of those that it paid for before.
+     *
+     * @param forget drops them: now if there is no room, or else when the values are freed
+     */
+    public synchronized void holdRecipes(long bytes, Runnable forget) {
+        memory.budget().giveBack(recipeBytes);
+        boolean fits = !closed && memory.tryTakeRecipes(bytes);
+        recipeBytes = fits ? bytes : 0;
+        forgetRecipes = forget;
+        if (!fits) {
+            forget.run();
         }
     }
 
@@ -97,6 +114,7 @@ public final class KeptValues {
         held.values().forEach(KeptValue::free);
         held.clear();
         unnamed.forEach(KeptValue::free);
+        holdRecipes(0, forgetRecipes);
         cleanUps.forEach(Runnable::run);
         cleanUps.clear();
     }

@@ -114,6 +114,11 @@ public final class RowMemory {
         return budget.tryTake(bytes, budget.limit() / 2);
     }
 
+    /** Recipes cannot spill either, but can be sent again, and so leave a quarter. */
+    boolean tryTakeRecipes(long bytes) {
+        return budget.tryTake(bytes, budget.limit() / 4);
+    }
+
     boolean tryTakeSpill(long bytes) {
         try (var _ = watch.begin()) {
             return disk.mayWrite(bytes) && spill.tryTake(bytes);

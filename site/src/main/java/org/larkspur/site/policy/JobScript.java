@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.site.memory.KeptValues;
 
 /** The script of one attempt, and what the policy last made of it. */
 public final class JobScript {
@@ -41,6 +42,11 @@ public final class JobScript {
 
     KeptRecipes keptRecipes() {
         return keptRecipes;
+    }
+
+    /** Call it after each step, with the attempt's values. */
+    public void chargeRecipesTo(KeptValues values) {
+        keptRecipes.chargeTo(values);
     }
 
     public boolean mayBe(JobScript other) {
