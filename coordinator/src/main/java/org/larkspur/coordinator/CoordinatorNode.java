@@ -14,10 +14,13 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.ApiServer;
@@ -33,6 +36,8 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.ledger.RetentionAgreement;
+import org.larkspur.coordinator.ledger.StopDeadline;
+import org.larkspur.coordinator.ledger.Succession;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
 import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
@@ -54,12 +59,15 @@ public final class CoordinatorNode implements AutoCloseable {
     private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final StopDeadline stopDeadline;
     private Ledger ledger;
     private Trust trust;
     /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
     private Duration certifiedFor;
 
     private CoordinatorNode(ConfigFile settings) throws IOException {
+        stopDeadline =
+                new StopDeadline(settings.config().stateDir(), settings.config().markDir());
         try {
             assemble(settings.config());
         } catch (IOException | RuntimeException e) {
@@ -127,8 +135,13 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
+    /** Each part waits for its threads, any of which may be stuck. */
     @Override
     public void close() {
+        stopDeadline.run(this::closeParts);
+    }
+
+    private void closeParts() {
         while (!parts.isEmpty()) {
             try {
                 parts.pop().close();
@@ -164,7 +177,7 @@ public final class CoordinatorNode implements AutoCloseable {
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new LeadershipListener(ledger, register, retention, membership, hub, jobs));
         parts.push(ledger);
-        own(new ApiServer(
+        ApiServer api = own(new ApiServer(
                 config.api(credentials),
                 ledger,
                 jobs,
@@ -175,6 +188,8 @@ public final class CoordinatorNode implements AutoCloseable {
                         hub::formerAnchors,
                         membership::remove),
                 meters));
+        own(new LeadReview(
+                ledger, Set.copyOf(config.sites()), () -> candidacy(hub, api, credentials), System::nanoTime));
         measure(meters, ledger, jobs, hub);
         if (WarmUp.isWanted()) {
             own(new CoordinatorWarmUp(
@@ -185,6 +200,12 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.name(),
                 config.apiPort(),
                 config.sitePort());
+    }
+
+    private static Optional<Succession.Candidacy> candidacy(Hub hub, ApiServer api, Credentials credentials) {
+        Set<String> heard = hub.sitesHeard().stream().map(SiteId::name).collect(Collectors.toSet());
+        return Optional.of(new Succession.Candidacy(heard, api.requests(), api.redirects()))
+                .filter(_ -> Instant.now().isBefore(credentials.validUntil()));
     }
 
     private static void measure(MeterRegistry meters, Ledger ledger, Jobs jobs, Hub hub) {

@@ -25,6 +25,10 @@ public final class FatalErrors {
     private static volatile Duration lingering = Duration.ZERO;
     private static volatile Consumer<Throwable> beforeExit = _ -> {};
 
+    public interface Work<E extends Exception> {
+        void run() throws E;
+    }
+
     private FatalErrors() {}
 
     /** For a node's {@code main}. Without it, as in a test, the death of a thread ends no process. */
@@ -57,7 +61,13 @@ public final class FatalErrors {
     }
 
     /** Runs the work on this thread, and ends the process if it does not return in time. */
-    public static void unlessDoneWithin(Duration patience, Runnable work) {
+    public static <E extends Exception> void unlessDoneWithin(Duration patience, Work<E> work) throws E {
+        unlessDoneWithin(patience, () -> {}, work);
+    }
+
+    /** @param eachSecond the time that this takes does not count */
+    public static <E extends Exception> void unlessDoneWithin(Duration patience, Runnable eachSecond, Work<E> work)
+            throws E {
         CountDownLatch done = new CountDownLatch(1);
         String waiter = Thread.currentThread().getName();
         Thread.startVirtualThread(() -> {
@@ -67,6 +77,7 @@ public final class FatalErrors {
                     if (done.await(1, TimeUnit.SECONDS)) {
                         return;
                     }
+                    eachSecond.run();
                 }
                 LOG.error("The thread {} is stuck, and the node cannot go on", waiter);
                 halt();

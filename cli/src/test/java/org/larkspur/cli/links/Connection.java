@@ -23,6 +23,14 @@ final class Connection {
     /** What the site sends waits, as on a slow link. */
     volatile boolean congested;
 
+    /** The same for what the coordinator sends. */
+    volatile boolean congestedToSite;
+
+    /** No byte moves in that direction, and neither end is told. */
+    volatile boolean stuckFromSite;
+
+    volatile boolean stuckToSite;
+
     private final Link.Listener atSite;
     private Optional<Link.Listener> atCoordinator = Optional.empty();
     private volatile boolean closed;
@@ -71,11 +79,19 @@ final class Connection {
             atSite.closed();
             return true;
         }
-        boolean moved = !toSite.isEmpty() || (!congested && !fromSite.isEmpty());
-        for (ByteString message; (message = toSite.poll()) != null; ) {
+        if (congested && !fromSite.isEmpty()) {
+            atCoordinator.orElseThrow().bytesArrived();
+        }
+        if (congestedToSite && !toSite.isEmpty()) {
+            atSite.bytesArrived();
+        }
+        boolean down = !congestedToSite && !stuckToSite;
+        boolean up = !congested && !stuckFromSite;
+        boolean moved = (down && !toSite.isEmpty()) || (up && !fromSite.isEmpty());
+        for (ByteString message; down && (message = toSite.poll()) != null; ) {
             atSite.received(message);
         }
-        for (ByteString message; !congested && (message = fromSite.poll()) != null; ) {
+        for (ByteString message; up && (message = fromSite.poll()) != null; ) {
             tamper.apply(message).forEach(atCoordinator.orElseThrow()::received);
         }
         return moved;

@@ -25,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
@@ -57,6 +58,9 @@ final class Simulation implements AutoCloseable {
     final List<Connection> connections = new CopyOnWriteArrayList<>();
     final Map<SiteId, List<ByteString>> sentBy = new HashMap<>();
     BiFunction<SiteId, Wire.FromSite, List<Wire.FromSite>> tamper = (_, message) -> List.of(message);
+
+    /** Is shown each connection before its messages move. */
+    Consumer<Connection> spoil = _ -> {};
 
     private final Map<String, Hub> hubs = new HashMap<>();
     private final Map<String, ManualScheduler> clocks = new LinkedHashMap<>();
@@ -249,6 +253,7 @@ final class Simulation implements AutoCloseable {
             for (Connection connection : connections) {
                 if (!clockOf(connection.coordinator).isPaused()
                         && !clockOf(connection.site.name()).isPaused()) {
+                    spoil.accept(connection);
                     moved |= connection.move(
                             Optional.ofNullable(hub(connection.coordinator)), bytes -> arrive(connection.site, bytes));
                 }

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.jobs.Overloaded;
@@ -30,6 +31,8 @@ public final class ApiServer implements AutoCloseable {
     private final ApiConfig config;
     private final Ledger ledger;
     private final Javalin javalin;
+    private final Authenticator authenticator;
+    private final LongAdder redirects = new LongAdder();
 
     public ApiServer(ApiConfig config, Ledger ledger, Jobs jobs, Sites sites, PrometheusMeterRegistry meters)
             throws IOException {
@@ -38,7 +41,7 @@ public final class ApiServer implements AutoCloseable {
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
         IdTokens idTokens = new IdTokens(config.signIn(), new SubjectBindings(ledger, jobs::confirmLead));
-        Authenticator authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
+        authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.startup.showOldJavalinVersionWarning = false;
@@ -91,6 +94,16 @@ public final class ApiServer implements AutoCloseable {
                 .toList();
     }
 
+    /** How many requests have come with a good token. */
+    public long requests() {
+        return authenticator.admitted();
+    }
+
+    /** How many requests have been sent on to the leader. */
+    public long redirects() {
+        return redirects.sum();
+    }
+
     @Override
     public void close() {
         javalin.stop();
@@ -139,6 +152,7 @@ public final class ApiServer implements AutoCloseable {
         Optional<URI> leader = ledger.status().leader().map(config.coordinators()::get);
         if ((failure instanceof NotLeading || failure instanceof IOException) && leader.isPresent()) {
             String query = http.queryString() == null ? "" : "?" + http.queryString();
+            redirects.increment();
             http.status(307)
                     .header("Location", leader.get().resolve("/") + http.path().substring(1) + query);
             return;

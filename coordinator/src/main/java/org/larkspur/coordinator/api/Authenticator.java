@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.eclipse.jetty.io.EndPoint;
 import org.larkspur.algebra.id.AnalystId;
@@ -29,6 +30,7 @@ final class Authenticator {
     private final Set<String> operators;
     private final Connections connections;
     private final RequestMemory memory;
+    private final LongAdder admitted = new LongAdder();
 
     Authenticator(ApiConfig config, IdTokens idTokens, Connections connections, RequestMemory memory)
             throws IOException {
@@ -44,9 +46,14 @@ final class Authenticator {
         http.<RequestMemory.Lease>attribute(LEASE).require(bytes);
     }
 
+    long admitted() {
+        return admitted.sum();
+    }
+
     Handler guard(AnalystRoute route) {
         return http -> {
             AnalystId analyst = identify(http);
+            admitted.increment();
             EndPoint connection = Connections.of(http);
             connections.begin(analyst, connection);
             try (RequestMemory.Lease lease = memory.lease(analyst, connection::close)) {

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.larkspur.protocol.link.AwakeClock;
 
-/** How long one site has gone without a heartbeat, which alone decides whether it is unreachable. */
+/** How long one site has been silent, which alone decides whether it is unreachable. */
 final class FailureDetector {
     static final Duration HEARTBEAT = Duration.ofSeconds(2);
 
@@ -19,11 +19,15 @@ final class FailureDetector {
     private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(5);
 
     private static final Duration CHANGE_OF_LEADER = Duration.ofSeconds(30);
-    private static final Duration LATE = HEARTBEAT.multipliedBy(3);
+    static final Duration LATE = HEARTBEAT.multipliedBy(3);
+
+    /** Longer than a site keeps its heartbeats back for a stuck link, before it hangs up. */
+    private static final Duration QUEUED = Duration.ofSeconds(20);
 
     private final AwakeClock clock;
     private volatile long since;
     private volatile boolean everHeard;
+    private boolean heartbeatsAreQueued;
 
     FailureDetector(AwakeClock clock) {
         this.clock = clock;
@@ -33,6 +37,15 @@ final class FailureDetector {
     synchronized void heard() {
         since = clock.nanos();
         everHeard = true;
+        heartbeatsAreQueued = false;
+    }
+
+    /** On a slow link the heartbeats can wait behind many answers, which then stand in for them. */
+    synchronized void answered() {
+        heartbeatsAreQueued |= clock.hasPassed(QUEUED, since);
+        if (heartbeatsAreQueued) {
+            since = clock.nanos();
+        }
     }
 
     Duration length() {

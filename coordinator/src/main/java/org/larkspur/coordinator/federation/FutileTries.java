@@ -3,18 +3,21 @@ package org.larkspur.coordinator.federation;
 import org.larkspur.protocol.link.AwakeClock;
 
 /**
- * Ends a masked build whose link always comes back, but never stays up for long enough. A try that lasts twice as long as
+ * Ends a round trip or a masked build whose link always comes back, but never stays up for long enough. A try that lasts twice as long as
  * any before it counts as progress.
  */
 final class FutileTries {
-    private static final int MOST = 20;
+    static final int MOST_OF_A_BUILD = 20;
+    static final int MOST_OF_A_ROUND_TRIP = 8;
 
     private final AwakeClock clock;
+    private final int most;
     private long longest = -1;
     private long since;
     private int count;
 
-    FutileTries(AwakeClock clock) {
+    FutileTries(AwakeClock clock, int most) {
+        this.most = most;
         this.clock = clock;
     }
 
@@ -32,6 +35,6 @@ final class FutileTries {
         } else {
             count++;
         }
-        return count >= MOST && clock.hasPassed(FailureDetector.UNREACHABLE, since);
+        return count >= most && clock.hasPassed(FailureDetector.UNREACHABLE, since);
     }
 }

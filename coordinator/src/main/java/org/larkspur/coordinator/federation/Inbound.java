@@ -26,12 +26,14 @@ final class Inbound implements Link.Listener {
     private final MomentCopies copies;
     private final LinkKind kind;
     private final Link link;
+    private final Arrivals arrivals;
     /** Nothing pays for these. If one is wanted after the heap has taken it back, the link closes and both ends start afresh. */
     private final OlderAnnouncements<SoftReference<Announcement>> older = new OlderAnnouncements<>();
 
     private Optional<Announcement> lastAnnounced = Optional.empty();
 
-    Inbound(Hub hub, Member member, MomentCopies copies, LinkKind kind, Link link) {
+    Inbound(Hub hub, Member member, MomentCopies copies, LinkKind kind, Link link, Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.hub = hub;
         this.member = member;
         this.copies = copies;
@@ -40,7 +42,13 @@ final class Inbound implements Link.Listener {
     }
 
     @Override
+    public void bytesArrived() {
+        arrivals.countBytes();
+    }
+
+    @Override
     public void received(ByteString bytes) {
+        arrivals.countMessage();
         member.received(bytes.size());
         Wire.FromSite message = Messages.parse(Wire.FromSite.getDefaultInstance(), bytes);
         switch (message.getKindCase()) {
@@ -53,6 +61,9 @@ final class Inbound implements Link.Listener {
             case HEARTBEAT -> member.heard(message.getHeartbeat(), hub.term());
             case REPLY -> {
                 Wire.Reply reply = message.getReply();
+                if (kind == LinkKind.MAIN && reply.hasAnswers()) {
+                    member.silence().answered();
+                }
                 hub.deliver(new SiteReply(
                         member.site(), Identifiers.decode(reply.getStamp()), outcomeOf(reply), bytes.size()));
             }

@@ -78,7 +78,7 @@ final class MaskedBuild {
     }
 
     private Outcome tryUntilSettled(BuildPlaces places, PeerOutage outage) throws InterruptedException {
-        FutileTries futile = new FutileTries(hub.clock());
+        FutileTries futile = new FutileTries(hub.clock(), FutileTries.MOST_OF_A_BUILD);
         long begun = hub.clock().nanos();
         for (int tries = 0; tries < MOST_TRIES && !outage.wasGivenUpSince(begun); ) {
             Optional<Map<SiteId, SiteReply.Outcome>> replies = tryIfDue(places, outage);

@@ -42,6 +42,7 @@ final class Member {
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
     private final Map<LinkKind, Link> links = new EnumMap<>(LinkKind.class);
+    private final Map<LinkKind, Arrivals> arrivals = new EnumMap<>(LinkKind.class);
     private final Deque<Inquiry> inquiries = new ArrayDeque<>();
 
     /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
@@ -75,6 +76,9 @@ final class Member {
         this.site = site;
         this.clock = clock;
         this.silence = new FailureDetector(clock);
+        for (LinkKind kind : LinkKind.values()) {
+            arrivals.put(kind, new Arrivals(clock));
+        }
     }
 
     SiteId site() {
@@ -135,7 +139,8 @@ final class Member {
     }
 
     /** A site dials again only when it has given up on the old link. */
-    synchronized void connect(LinkKind kind, Link link, long term) {
+    synchronized Arrivals connect(LinkKind kind, Link link, long term) {
+        arrivals.put(kind, new Arrivals(clock));
         Optional.ofNullable(links.put(kind, link)).ifPresent(Link::close);
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(termHere(term));
         if (kind == LinkKind.MAIN) {
@@ -144,6 +149,7 @@ final class Member {
         } else {
             beat(kind, greeting);
         }
+        return arrivals.get(kind);
     }
 
     synchronized void disconnect(LinkKind kind, Link link) {
@@ -285,7 +291,12 @@ final class Member {
                     .addVersions(version.map(DataVersion::name).orElse("")));
             beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat));
         }
-        beat(LinkKind.BULK, Wire.Beat.newBuilder());
+        beat(
+                LinkKind.BULK,
+                Wire.Beat.newBuilder()
+                        .addAllReceipts(arrivals.values().stream()
+                                .map(Arrivals::receipt)
+                                .toList()));
     }
 
     /**
@@ -300,6 +311,11 @@ final class Member {
 
     synchronized boolean isResponsive() {
         return session.isPresent() && !silence.isLate();
+    }
+
+    synchronized boolean isHeard() {
+        return isResponsive()
+                || (session.isPresent() && arrivals.get(LinkKind.MAIN).anyWithin(FailureDetector.LATE));
     }
 
     private void settle(Predicate<Inquiry> over) {

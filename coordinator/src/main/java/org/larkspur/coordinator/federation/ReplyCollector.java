@@ -32,7 +32,7 @@ final class ReplyCollector {
     }
 
     /** A site came back on a new link, so its request or its reply may be lost. */
-    record Broken() implements End {}
+    record Broken(SiteId site) implements End {}
 
     /** Not the end yet: some sites had no room for the request. See {@link #takeTurnedAway}. */
     record Deferred() implements End {}
@@ -84,7 +84,7 @@ final class ReplyCollector {
 
     synchronized void reconnected(SiteId site) {
         if (owes(site)) {
-            finish(new Broken());
+            finish(new Broken(site));
         }
     }
 

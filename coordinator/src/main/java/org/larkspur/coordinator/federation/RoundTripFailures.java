@@ -16,6 +16,13 @@ final class RoundTripFailures {
                 "Submit the job again when the site is back. " + Submission.howToLeaveOut(site.name()));
     }
 
+    static LarkspurException keepsBreaking(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.SITE_UNREACHABLE,
+                "for more than 120 seconds the link to " + site + " has broken each time before its answer came",
+                "Ask the site's operator to check its network. " + Submission.howToLeaveOut(site.name()));
+    }
+
     static LarkspurException unheard(SiteId site) {
         return new LarkspurException(
                 ErrorCode.SITE_UNREACHABLE,

@@ -43,6 +43,9 @@ final class RoundTrips {
     private final int resumption;
     private final Set<SiteId> asked = ConcurrentHashMap.newKeySet();
     private final Map<SiteId, DataVersion> versions = new ConcurrentHashMap<>();
+    /** The sites whose links have broken under the round trip that is open. */
+    private final Map<SiteId, FutileTries> breaks = new ConcurrentHashMap<>();
+
     private final LongAdder tries = new LongAdder();
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
@@ -149,6 +152,7 @@ final class RoundTrips {
             throws InterruptedException {
         long step = nextStep++;
         asked.addAll(sites);
+        breaks.clear();
         Set<SiteId> inFull = new HashSet<>();
         Request waiting = (site, stamp, full, mirror) ->
                 request.keepingPlace(site, stamp).orElseGet(() -> request.to(site, stamp, full, mirror));
@@ -157,6 +161,7 @@ final class RoundTrips {
             Stamp stamp = new Stamp(attempt, step, resumption * Resumption.TRIES_PER_LEADER + tryNumber);
             ReplyCollector collector = begin(stamp, sites);
             send(stamp, sites, request, inFull);
+            long sentAt = hub.clock().nanos();
             for (int asks = 1; !together && collector.await() instanceof ReplyCollector.Deferred; asks++) {
                 Set<SiteId> inviting = collector.takeInviting();
                 if (inviting.isEmpty()) {
@@ -178,7 +183,10 @@ final class RoundTrips {
                     turnedAway.accept(sites.stream().filter(collector::wasBusy).toList());
                     backOff(tryNumber);
                 }
-                case ReplyCollector.Broken _ -> broken++;
+                case ReplyCollector.Broken(SiteId site) -> {
+                    broken++;
+                    countBreak(site, collector, sentAt);
+                }
                 case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site);
                 case ReplyCollector.Deposed _ -> throw RoundTripFailures.deposed();
             }
@@ -187,6 +195,16 @@ final class RoundTrips {
                 ErrorCode.LIMIT_EXCEEDED,
                 "one round trip had to be tried again too often, with " + broken + " broken links",
                 "Report this to the consortium's operator.");
+    }
+
+    /** A site that keeps coming back, but never with the answer, is as good as unreachable. To be busy is an answer. */
+    private void countBreak(SiteId site, ReplyCollector collector, long sentAt) {
+        if (collector.wasBusy(site)) {
+            breaks.remove(site);
+        } else if (breaks.computeIfAbsent(site, _ -> new FutileTries(hub.clock(), FutileTries.MOST_OF_A_ROUND_TRIP))
+                .add(sentAt)) {
+            throw RoundTripFailures.keepsBreaking(site);
+        }
     }
 
     /** Whether the replies can be used. If a confirmed table has no copy here, its site joins {@code inFull} instead. */
@@ -211,6 +229,8 @@ final class RoundTrips {
                         .formatted(site, health.silence().toSeconds()));
             } else if (collector.wasBusy(site)) {
                 reasons.add(site + ", which has too much work in hand");
+            } else if (breaks.containsKey(site)) {
+                reasons.add(site + ", which was asked again since its link broke");
             }
         }
         return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", reasons));

@@ -83,6 +83,10 @@ public final class Ledger implements Closeable {
         return replica.peerRetentions();
     }
 
+    public Succession succession() {
+        return replica.succession();
+    }
+
     public JobImports imports() {
         return replica.imports();
     }

@@ -27,7 +27,11 @@ enum PeerCall {
     /** For how long the peer keeps an ended job. */
     RETENTION,
     /** For the {@link Position} that the peer has promised, or no bytes if it cannot tell. */
-    PROMISED;
+    PROMISED,
+    /** For what the peer could do as leader: see {@link Succession}. */
+    CANDIDACY,
+    /** From a leader that hands over: the peer is to stand for election now. */
+    STAND;
 
     private static final int MAX_BYTES = 16 << 20;
 

@@ -51,6 +51,7 @@ final class PeerRpc implements RaftServerRpc {
     private final JobImports imports;
     private final FollowerNeeds needs = new FollowerNeeds();
     private final PeerRetentions peerRetentions;
+    private final Succession succession;
     private final Lock turn = new ReentrantLock(true);
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
@@ -66,7 +67,9 @@ final class PeerRpc implements RaftServerRpc {
             Scrubber scrubber,
             JobImports imports,
             PeerRetentions peerRetentions,
+            Succession succession,
             BooleanSupplier silent) {
+        this.succession = succession;
         this.scrubber = scrubber;
         this.peerRetentions = peerRetentions;
         this.imports = imports;
@@ -128,7 +131,8 @@ final class PeerRpc implements RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("leadership is never handed over");
+        return StartLeaderElectionReplyProto.parseFrom(
+                send(request.getServerRequest(), PeerCall.STAND, request.toByteArray()));
     }
 
     AppendEntriesReplyProto keepAlive(AppendEntriesRequestProto request) throws IOException {
@@ -157,6 +161,10 @@ final class PeerRpc implements RaftServerRpc {
                 yield new byte[0];
             }
             case IMPORT -> imports.answer(request);
+            case CANDIDACY -> succession.answer();
+            case STAND ->
+                inTurn(() -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request))
+                        .toByteArray());
             case RETENTION -> peerRetentions.answer();
             case PROMISED ->
                 recoveryGuard

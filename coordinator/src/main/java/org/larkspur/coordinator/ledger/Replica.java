@@ -53,6 +53,7 @@ final class Replica implements Closeable {
     private final Map<String, PeerClient> clients = new HashMap<>();
     private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
     private final PeerRetentions peerRetentions = new PeerRetentions(clients);
+    private final Succession succession = new Succession(this, clients);
     private final JobImports imports = new JobImports(this, clients);
     private final ClientId client = ClientId.randomId();
     private final ProtocolVersion protocol = new ProtocolVersion();
@@ -119,6 +120,14 @@ final class Replica implements Closeable {
 
     PeerRetentions peerRetentions() {
         return peerRetentions;
+    }
+
+    Succession succession() {
+        return succession;
+    }
+
+    RaftServer server() {
+        return server;
     }
 
     Scrubber scrubber() {
@@ -225,6 +234,10 @@ final class Replica implements Closeable {
 
     @Override
     public void close() throws IOException {
+        new StopDeadline(config.stateDir(), config.markDir()).run(this::closeParts);
+    }
+
+    private void closeParts() throws IOException {
         fallSilent();
         while (!opened.isEmpty()) {
             opened.pop().close();
@@ -321,6 +334,7 @@ final class Replica implements Closeable {
                         scrubber,
                         imports,
                         peerRetentions,
+                        succession,
                         this::isSilent)))
                 .setStateMachine(machine)
                 .build();

@@ -136,7 +136,7 @@ class PeerOutageTest {
 
     @Test
     void aLinkThatNeverStaysUpEndsTheBuildButNotWithinTwoMinutes() {
-        FutileTries futile = new FutileTries(clock);
+        FutileTries futile = new FutileTries(clock, FutileTries.MOST_OF_A_BUILD);
         long begun;
         do {
             begun = now;

@@ -131,7 +131,7 @@ public final class LinkDialer implements Dialer {
                             handler.shutdown();
                         }
                     },
-                    VersionHeader.stating(protocol));
+                    PaddingHeader.addedTo(VersionHeader.stating(protocol)));
             call.request(1);
         }
 

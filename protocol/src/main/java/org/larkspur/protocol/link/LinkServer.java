@@ -55,6 +55,7 @@ public final class LinkServer implements AutoCloseable {
                 .workerEventLoopGroup(loops.group)
                 .channelFactory(handshakes::newPort)
                 .addTransportFilter(handshakes)
+                .addStreamTracerFactory(ArrivalTracer.FACTORY)
                 .directExecutor()
                 .flowControlWindow(GrpcLink.WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_FRAME_BYTES)
@@ -105,7 +106,8 @@ public final class LinkServer implements AutoCloseable {
             call.close(Status.PERMISSION_DENIED, new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        call.sendHeaders(VersionHeader.stating(protocol));
+        ArrivalTracer.reportTo(listener.get());
+        call.sendHeaders(PaddingHeader.addedTo(VersionHeader.stating(protocol)));
         call.request(1);
         return link.forwardTo(listener.get());
     }

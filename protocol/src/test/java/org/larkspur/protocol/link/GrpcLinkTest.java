@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -15,7 +17,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Authority;
@@ -104,6 +109,52 @@ class GrpcLinkTest {
         calls.take().link().send(ByteString.copyFrom(new byte[8 << 20]));
         site.messages.take();
         assertThat(site.stirrings.get() - before).isGreaterThan(10);
+    }
+
+    @Test
+    void theCoordinatorTooHearsALongMessageBeforeItIsWhole() throws Exception {
+        connect(COORDINATOR, LENDER, "coordinator-1").send(ByteString.copyFrom(new byte[8 << 20]));
+        Heard coordinator = calls.take().heard();
+
+        coordinator.messages.take();
+
+        assertThat(coordinator.stirrings.get()).isGreaterThan(10);
+    }
+
+    /** The path lets the handshake's 4 kB through, however they are cut into packets, and ends where more must pass. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noLinkComesUpUnlessFullPacketsPassBothWays(boolean lostFromSite) throws Exception {
+        connect(COORDINATOR, LENDER, "coordinator-1");
+        Heard behindPath = new Heard();
+        InetAddress host = InetAddress.getLoopbackAddress();
+        try (ServerSocket path = new ServerSocket(0, 1, host)) {
+            dialer.dial(new Endpoint("coordinator-1", "127.0.0.1", path.getLocalPort()), LinkKind.MAIN, behindPath);
+            try (Socket caller = path.accept();
+                    Socket callee = new Socket(host, server.port())) {
+                carry(caller, callee, lostFromSite ? 4000 : Integer.MAX_VALUE);
+                carry(callee, caller, lostFromSite ? Integer.MAX_VALUE : 4000);
+
+                while (!behindPath.closed.isDone()) {
+                    assertThat(behindPath.messages.poll(10, TimeUnit.MILLISECONDS))
+                            .isNull();
+                }
+            }
+        }
+    }
+
+    private static void carry(Socket from, Socket to, int mostBytes) {
+        Thread.startVirtualThread(new FutureTask<>(() -> {
+            try (from;
+                    to) {
+                for (int left = mostBytes, next;
+                        left > 0 && (next = from.getInputStream().read()) >= 0;
+                        left--) {
+                    to.getOutputStream().write(next);
+                }
+            }
+            return null;
+        }));
     }
 
     @Test

@@ -18,11 +18,14 @@ import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */
 public final class Gateway implements AutoCloseable {
     public static final String NO_COORDINATOR = "not connected to any coordinator";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
     private static final Duration BETWEEN_CALLS = Duration.ofMillis(500);
     /** Longer than it takes to dial again. */
     private static final Duration ALONE = Duration.ofSeconds(10);
@@ -138,6 +141,13 @@ public final class Gateway implements AutoCloseable {
         }
 
         attempts.expire();
+        // The same fault may lie on the way to the other coordinators, unseen while only beats pass. A new call tests
+        // that.
+        if (calls.values().stream().anyMatch(call -> call.session().hasStalled())) {
+            LOG.warn(
+                    "A link to a coordinator has stalled in one direction, so all are dialled again. If that fails, check the path's MTU");
+            calls.values().forEach(call -> call.session().close());
+        }
         calls.forEach((coordinator, call) -> {
             if (call.session().isOver()) {
                 call.session().close();

@@ -1,6 +1,7 @@
 package org.larkspur.site.gateway;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.scan.ScanGauges;
@@ -19,17 +20,27 @@ final class Heartbeats {
     private final String coordinator;
     private final SiteStatus site;
     private final Outbox outbox;
+    private final BooleanSupplier linkIsStuck;
     private Optional<Wire.Beat> unanswered = Optional.empty();
+    private Optional<Wire.Beat> last = Optional.empty();
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
-    Heartbeats(String coordinator, SiteStatus site, Outbox outbox) {
+    /** @param linkIsStuck while it holds no heartbeat is sent, since the site cannot deliver its answers */
+    Heartbeats(String coordinator, SiteStatus site, Outbox outbox, BooleanSupplier linkIsStuck) {
+        this.linkIsStuck = linkIsStuck;
         this.coordinator = coordinator;
         this.site = site;
         this.outbox = outbox;
     }
 
-    void answer(Wire.Beat beat, long fence) {
-        if (site.waitsForADisk()) {
+    /** For when the next beat waits behind a long request. */
+    synchronized void answerAgain(long fence) {
+        last.ifPresent(beat -> answer(beat, fence));
+    }
+
+    synchronized void answer(Wire.Beat beat, long fence) {
+        last = Optional.of(beat);
+        if (site.waitsForADisk() || linkIsStuck.getAsBoolean()) {
             if (beat.hasAnchor() || unanswered.isEmpty()) {
                 unanswered = Optional.of(beat);
             }

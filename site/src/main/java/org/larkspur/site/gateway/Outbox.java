@@ -27,6 +27,7 @@ final class Outbox {
     private final UnsentReplies unsent;
     private final Map<LinkKind, Link> links = new ConcurrentHashMap<>();
     private final Map<LinkKind, QueuedReplies> queued = new ConcurrentHashMap<>();
+    private final Map<LinkKind, Long> sent = new ConcurrentHashMap<>();
     private final Queue<ByteString> spareHeartbeats = new ConcurrentLinkedQueue<>();
     private final AtomicLong activity = new AtomicLong();
     private volatile boolean closed;
@@ -52,7 +53,7 @@ final class Outbox {
         activity.incrementAndGet();
         logThen(outgoing, message -> {
             activity.incrementAndGet();
-            links.get(outgoing.linkKind()).send(message);
+            transmit(outgoing.linkKind(), message);
         });
     }
 
@@ -67,7 +68,7 @@ final class Outbox {
             if (isRevoked.getAsBoolean()) {
                 close();
             } else {
-                links.get(outgoing.linkKind()).send(message);
+                transmit(outgoing.linkKind(), message);
                 queued.computeIfAbsent(outgoing.linkKind(), _ -> new QueuedReplies())
                         .add(message.size(), isRevoked);
             }
@@ -85,7 +86,7 @@ final class Outbox {
         logThen(outgoing, series -> {
             int size = series.size() / copies;
             spareHeartbeats.clear();
-            links.get(LinkKind.MAIN).send(series.substring(0, size));
+            transmit(LinkKind.MAIN, series.substring(0, size));
             for (int start = size; start < series.size(); start += size) {
                 spareHeartbeats.add(series.substring(start, start + size));
             }
@@ -96,7 +97,7 @@ final class Outbox {
     boolean repeatHeartbeat() {
         ByteString heartbeat = spareHeartbeats.poll();
         if (heartbeat != null) {
-            links.get(LinkKind.MAIN).send(heartbeat);
+            transmit(LinkKind.MAIN, heartbeat);
         }
         return heartbeat != null;
     }
@@ -122,6 +123,16 @@ final class Outbox {
         closed = true;
         unsent.close();
         links.values().forEach(Link::close);
+    }
+
+    /** How many messages the link has been given. */
+    long sentOn(LinkKind kind) {
+        return sent.getOrDefault(kind, 0L);
+    }
+
+    private void transmit(LinkKind kind, ByteString message) {
+        links.get(kind).send(message);
+        sent.merge(kind, 1L, Long::sum);
     }
 
     private long backlog() {

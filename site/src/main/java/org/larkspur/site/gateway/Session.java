@@ -2,8 +2,9 @@ package org.larkspur.site.gateway;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,12 @@ final class Session {
     /** Four beats. A link that is cut does not close. */
     private static final Duration SILENCE = Duration.ofSeconds(8);
 
+    /** Less than the time between two receipts, so one that shows no progress is enough. */
+    private static final Duration DOUBT = Duration.ofSeconds(1);
+
+    /** More than the time between two beats. */
+    private static final Duration MISSED_BEAT = Duration.ofSeconds(3);
+
     private final String coordinator;
     private final Attempts attempts;
     private final SiteStatus site;
@@ -56,11 +63,12 @@ final class Session {
     private final Steps steps;
     private final Refusals refusals;
     private final Heartbeats heartbeats;
-    private final List<LinkListener> listeners = new ArrayList<>();
+    private final Map<LinkKind, LinkListener> listeners = new EnumMap<>(LinkKind.class);
     private final OlderAnnouncements<CatalogAnnouncement> older = new OlderAnnouncements<>();
     private Optional<CatalogAnnouncement> announced = Optional.empty();
     private PublicationState announcedPublication = PublicationState.UNSTATED;
     private volatile boolean admitted;
+    private volatile long beatAt;
 
     Session(
             String coordinator,
@@ -73,18 +81,19 @@ final class Session {
         this.masked = new MaskedSteps(coordinator, joins, peers, site, outbox);
         this.steps = new Steps(coordinator, attempts, site, masked, outbox);
         this.refusals = new Refusals(coordinator, outbox);
-        this.heartbeats = new Heartbeats(coordinator, site, outbox);
+        this.heartbeats = new Heartbeats(coordinator, site, outbox, () -> isStuckFor(DOUBT));
         this.coordinator = coordinator;
         this.attempts = attempts;
         this.site = site;
         this.outbox = outbox;
         this.clock = clock;
+        for (LinkKind kind : LinkKind.values()) {
+            listeners.put(kind, new LinkListener(kind));
+        }
     }
 
     Link.Listener listen(LinkKind kind) {
-        LinkListener listener = new LinkListener(kind);
-        listeners.add(listener);
-        return listener;
+        return listeners.get(kind);
     }
 
     /** Whether the coordinator has taken the site's call, and is still heard. */
@@ -95,7 +104,33 @@ final class Session {
     boolean isOver() {
         return outbox.isClosed()
                 || outbox.holdsARevokedReply()
-                || listeners.stream().anyMatch(LinkListener::hasWaitedTooLong);
+                || isStuckFor(SILENCE)
+                || listeners.values().stream().anyMatch(LinkListener::hasWaitedTooLong);
+    }
+
+    /** Whether one link carries nothing in one direction, though the coordinator is there and the rest work. */
+    boolean hasStalled() {
+        return admitted
+                && !outbox.isClosed()
+                && listeners.get(LinkKind.BULK).isReceiving()
+                && (isStuckFor(SILENCE) || listeners.get(LinkKind.MAIN).hasWaitedTooLong());
+    }
+
+    private boolean isStuckFor(Duration span) {
+        return listeners.values().stream().anyMatch(link -> link.deliveries.isStuckFor(span));
+    }
+
+    /** Receipts come on the bulk link, where no request can hold them up. */
+    private void checkLinks(Wire.Beat beat) {
+        Iterator<Wire.Receipt> receipts = beat.getReceiptsList().iterator();
+        listeners.forEach((kind, link) -> {
+            if (receipts.hasNext()) {
+                link.deliveries.check(receipts.next(), outbox.sentOn(kind));
+            }
+        });
+        if (listeners.get(LinkKind.MAIN).isReceiving() && clock.hasPassed(SILENCE, beatAt)) {
+            heartbeats.answerAgain(attempts.fence());
+        }
     }
 
     void close() {
@@ -149,6 +184,7 @@ final class Session {
             site.recordedByALeader(new DataVersion(beat.getRecordedVersion()), beat.getRecordedProposal());
         }
         admitted = true;
+        beatAt = clock.nanos();
         announce();
         heartbeats.answer(beat, attempts.fence());
     }
@@ -251,14 +287,19 @@ final class Session {
         outbox.post(OutgoingMessage.opened(coordinator, purpose, script, news, lease.nextStep(), site.logHead()));
     }
 
-    /** Listens to one link. All that comes on the bulk link is a sign of life. */
+    /** Listens to one link, and watches it in both directions. */
     private final class LinkListener implements Link.Listener {
         private final LinkKind kind;
+        private final DeliveryWatch deliveries = new DeliveryWatch(clock);
         private volatile long heardAt = clock.nanos();
         private volatile Duration patience = CONNECT_TIMEOUT;
 
         LinkListener(LinkKind kind) {
             this.kind = kind;
+        }
+
+        boolean isReceiving() {
+            return !clock.hasPassed(MISSED_BEAT, heardAt);
         }
 
         boolean hasWaitedTooLong() {
@@ -274,7 +315,10 @@ final class Session {
         @Override
         public void received(ByteString message) {
             bytesArrived();
-            if (kind == LinkKind.MAIN && !outbox.isClosed()) {
+            if (kind == LinkKind.BULK) {
+                checkLinks(Messages.parse(Wire.ToSite.getDefaultInstance(), message)
+                        .getBeat());
+            } else if (!outbox.isClosed()) {
                 try {
                     handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
                 } catch (Fence.NotStored _) {

@@ -1,0 +1,75 @@
+package org.larkspur.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.larkspur.coordinator.ledger.Succession.Candidacy;
+
+class SuccessorChoiceTest {
+    private static final Set<String> ALL = Set.of("north", "south", "west");
+
+    @Test
+    void aPeerThatHearsOneSiteMoreLeadsAfterAWhile() {
+        assertThat(secondOfHandOver(_ -> hearing("north", "south"), _ -> hearing("north", "south", "west")))
+                .hasValue(15);
+    }
+
+    @Test
+    void theLeadStaysIfNoPeerHearsMore() {
+        assertThat(secondOfHandOver(_ -> hearing("north"), _ -> hearing("north")))
+                .isEmpty();
+        assertThat(secondOfHandOver(_ -> hearing("north"), _ -> hearing("south")))
+                .isEmpty();
+        assertThat(secondOfHandOver(_ -> hearing("north"), _ -> hearing("north", "unlisted")))
+                .isEmpty();
+    }
+
+    @Test
+    void theLeadStaysThoughASiteThatKeepsRestartingReachesThePeerFirst() {
+        assertThat(secondOfHandOver(
+                        at -> at % 60 < 40 ? hearing() : hearing("north"),
+                        at -> at % 60 < 30 ? hearing() : hearing("north")))
+                .isEmpty();
+    }
+
+    @Test
+    void aPeerLeadsIfTheAnalystsThatItSendsOnDoNotArrive() {
+        assertThat(secondOfHandOver(_ -> new Candidacy(ALL, 7, 0), at -> redirecting(ALL, at / 5)))
+                .hasValue(20);
+    }
+
+    @Test
+    void redirectsMoveNoLeadIfTheyArriveOrAreRareOrWouldCostASite() {
+        assertThat(secondOfHandOver(at -> new Candidacy(ALL, at / 10, 0), at -> redirecting(ALL, at)))
+                .isEmpty();
+        assertThat(secondOfHandOver(_ -> new Candidacy(ALL, 7, 0), at -> redirecting(ALL, at / 60)))
+                .isEmpty();
+        assertThat(secondOfHandOver(_ -> new Candidacy(ALL, 7, 0), at -> redirecting(Set.of("north"), at)))
+                .isEmpty();
+    }
+
+    private static Candidacy hearing(String... sites) {
+        return new Candidacy(Set.of(sites), 0, 0);
+    }
+
+    private static Candidacy redirecting(Set<String> sites, int count) {
+        return new Candidacy(sites, count, count);
+    }
+
+    private static OptionalInt secondOfHandOver(IntFunction<Candidacy> leader, IntFunction<Candidacy> peer) {
+        SuccessorChoice choice = new SuccessorChoice(ALL);
+        return IntStream.range(0, 600)
+                .filter(at -> choice.after(
+                                leader.apply(at),
+                                Map.of("peer", peer.apply(at)),
+                                Duration.ofSeconds(at).toNanos())
+                        .isPresent())
+                .findFirst();
+    }
+}
