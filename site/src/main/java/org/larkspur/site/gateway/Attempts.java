@@ -407,7 +407,7 @@ final class Attempts {
         }
         var _ = verdicts.whenComplete((found, failure) -> {
             reading.close();
-            admission.finish(need);
+            admission.finish(attempt, need);
             suspects.end(attempt.job());
             if (failure == null && found.stream().noneMatch(Verdict.Forgotten.class::isInstance)) {
                 suspects.acquit(attempt.job());

@@ -17,6 +17,9 @@ public final class Admission {
     /** A coordinator asks again every few seconds, unless it is gone. */
     private static final Duration PLACE_LAPSES = Duration.ofSeconds(30);
 
+    /** An attempt that has had no step for so long probably waits for another site. */
+    private static final Duration IDLE = Duration.ofSeconds(15);
+
     /**
      * What a step needs.
      *
@@ -29,6 +32,8 @@ public final class Admission {
     private final Waitlist smallSteps;
     private final Waitlist largeSteps;
     private final MemoryReservations reservations;
+    private final Map<AttemptId, Integer> stepsUnderWay = new HashMap<>();
+    private final Map<AttemptId, Long> activeAt = new HashMap<>();
     private final Map<AttemptId, Long> turnedAwayAt = new HashMap<>();
 
     /** @param roomForValues the bytes that all kept values together may take at present */
@@ -50,7 +55,10 @@ public final class Admission {
         boolean enters =
                 (need.valueBytes() == 0 || reservations.tryTake(attempt, need.valueBytes(), need.recalls(), nanos))
                         && line.tryTake(attempt, need.workBytes());
-        if (!enters) {
+        activeAt.put(attempt, nanos);
+        if (enters) {
+            stepsUnderWay.merge(attempt, 1, Integer::sum);
+        } else {
             turnedAwayAt.put(attempt, nanos);
         }
         return enters;
@@ -62,8 +70,9 @@ public final class Admission {
         return largeSteps.isShort(attempt);
     }
 
-    /** The step has its verdicts. Its attempt keeps its reservation. */
-    public void finish(Need need) {
+    /** The step has its verdicts. Its attempt keeps its reservation, unless it stays idle. */
+    public synchronized void finish(AttemptId attempt, Need need) {
+        stepsUnderWay.computeIfPresent(attempt, (_, steps) -> steps == 1 ? null : steps - 1);
         lineFor(need).giveBack(need.workBytes());
     }
 
@@ -80,6 +89,9 @@ public final class Admission {
                 .filter(attempt -> nanos - turnedAwayAt.get(attempt) >= PLACE_LAPSES.toNanos())
                 .toList()
                 .forEach(this::leave);
+        stepsUnderWay.keySet().forEach(attempt -> activeAt.put(attempt, nanos));
+        activeAt.values().removeIf(at -> nanos - at >= IDLE.toNanos());
+        reservations.reclaim(attempt -> !activeAt.containsKey(attempt));
         smallSteps.putAside();
         largeSteps.putAside();
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.larkspur.algebra.id.AttemptId;
 
 /**
@@ -56,6 +57,11 @@ final class MemoryReservations {
     synchronized void leave(AttemptId attempt) {
         waiting.remove(attempt);
         promised -= Objects.requireNonNullElse(holders.remove(attempt), 0L);
+    }
+
+    /** The values of these attempts stay for as long as there is room, and one that goes on from them is let in at once. */
+    synchronized void reclaim(Predicate<AttemptId> idle) {
+        holders.keySet().stream().filter(idle).toList().forEach(this::leave);
     }
 
     private boolean isDue(AttemptId attempt, long bytes, long now) {

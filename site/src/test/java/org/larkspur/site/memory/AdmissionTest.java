@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
-import org.larkspur.testing.KnownIssue;
 
 class AdmissionTest {
     private static final long MIB = 1 << 20;
@@ -34,7 +33,7 @@ class AdmissionTest {
 
         for (int ended = 0; !enters("large", LARGEST); ended++) {
             assertThat(ended).isLessThan(running);
-            admission.finish(smaller);
+            admission.finish(attempt("early-" + ended), smaller);
             assertThat(enters("late-" + ended, smaller)).isFalse();
         }
     }
@@ -64,7 +63,7 @@ class AdmissionTest {
     void aPlaceThatNobodyAsksForLapsesWithItsMemory() {
         enters("running", LARGEST);
         enters("gone", LARGEST);
-        admission.finish(LARGEST);
+        admission.finish(attempt("running"), LARGEST);
         assertThat(memory.used()).isEqualTo(WorkMemory.LARGEST_STEP);
 
         admission.tick(30 * SECOND);
@@ -110,11 +109,19 @@ class AdmissionTest {
     }
 
     @Test
-    @KnownIssue(value = "T18: jobs that wait for a lost site keep their room at the others", symptom = "idle for 45 s")
+    void jobsInALongPassKeepTheirRoom() {
+        enters("a", VECTOR);
+        enters("b", VECTOR);
+        admission.tick(45 * SECOND);
+
+        assertThat(admission.tryEnter(attempt("c"), VECTOR, 45 * SECOND)).isFalse();
+    }
+
+    @Test
     void roomThatIdleJobsHoldGoesToOneThatWaits() {
         for (String job : List.of("a", "b")) {
             enters(job, VECTOR);
-            admission.finish(VECTOR);
+            admission.finish(attempt(job), VECTOR);
         }
         admission.tick(45 * SECOND);
 
