@@ -143,6 +143,13 @@ public final class ScriptedEngine implements Engine {
         return datasets.isEmpty() ? Availability.AVAILABLE : remote;
     }
 
+    @Override
+    public void requireSites(Set<SiteId> named, Set<DatasetName> datasets) {
+        if (availability(named, datasets) == Availability.UNREACHABLE) {
+            throw new LarkspurException(ErrorCode.SITE_UNREACHABLE, "lender-01 is silent", "Try later.");
+        }
+    }
+
     /** One job at a time may. */
     private static void claimHalfOfTheHeap(AttemptId attempt) throws InterruptedException {
         MemoryAccount.current().hold(attempt, Runtime.getRuntime().maxMemory() / 2 / Double.BYTES);

@@ -232,7 +232,9 @@ class ExecutionTest {
                 .containsExactly("X", "y");
         assertThat(datasets("f = function(String s) { A = read(s) }\n f(\"labels\")"))
                 .containsExactly("labels");
-        assertThat(datasets("A = read(\"lab\" + \"els\")")).hasSize(SmallConsortium.DATA.size());
+        assertThat(datasets("A = read(\"lab\" + \"els\")")).containsExactly("labels");
+        assertThat(datasets("all = list('X', 'y'); for (i in 1:2) { print(sum(read(as.scalar(all[i])))) }"))
+                .containsExactly("X", "y");
     }
 
     private static List<String> datasets(String script) {

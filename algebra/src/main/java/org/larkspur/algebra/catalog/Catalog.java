@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -26,6 +27,16 @@ public final class Catalog {
     private final Map<SiteId, MaskedTerms> optIns;
     private final Set<SiteId> needApprovals;
     private final Map<DatasetName, Withheld> withheld = new HashMap<>();
+
+    private final Consumer<DatasetName> onLookup;
+
+    private Catalog(Catalog same, Consumer<DatasetName> onLookup) {
+        maps.putAll(same.maps);
+        withheld.putAll(same.withheld);
+        optIns = same.optIns;
+        needApprovals = same.needApprovals;
+        this.onLookup = onLookup;
+    }
 
     public Catalog(Collection<Holding> holdings) {
         this(holdings, Map.of());
@@ -44,10 +55,16 @@ public final class Catalog {
         this.needApprovals = Set.copyOf(needApprovals);
         withheld.forEach(part -> this.withheld.putIfAbsent(part.dataset(), part));
         this.optIns = Map.copyOf(optIns);
+        onLookup = _ -> {};
         holdings.stream()
                 .filter(holding -> !this.withheld.containsKey(holding.dataset()))
                 .collect(Collectors.groupingBy(Holding::dataset))
                 .forEach((dataset, parts) -> maps.put(dataset, new FederationMap(dataset, parts)));
+    }
+
+    /** The same catalog, which reports each name that {@link #map} is asked for, known or not. */
+    public Catalog reportingTo(Consumer<DatasetName> lookups) {
+        return new Catalog(this, lookups);
     }
 
     /** The sites that opt in to masked exchange. */
@@ -83,6 +100,7 @@ public final class Catalog {
 
     /** @throws LarkspurException if there is no such dataset, a site withholds it, or its sites disagree on its columns */
     public FederationMap map(DatasetName dataset) {
+        onLookup.accept(dataset);
         Withheld part = withheld.get(dataset);
         if (part != null) {
             throw part.reason().by(part.site());

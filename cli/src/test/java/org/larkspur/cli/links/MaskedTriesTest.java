@@ -30,6 +30,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Hub;
 import org.larkspur.gate.Declined;
@@ -113,6 +114,23 @@ class MaskedTriesTest {
         tick();
 
         world.until(product::isDone);
+    }
+
+    @Test
+    void anOutageIsTimedWhileItsOnlyJobIsSuspended() throws Exception {
+        linkIsDown = true;
+        Future<List<Answer>> product = askForTheProduct(world.hub());
+        pass(10);
+        product.cancel(true);
+
+        pass(105);
+        assertThat(world.hub().availability(Set.of(CARDS, SCORES))).isEqualTo(Availability.DELAYED);
+        pass(8);
+        assertThat(world.hub().availability(Set.of(CARDS, SCORES))).isEqualTo(Availability.UNREACHABLE);
+
+        Future<List<Answer>> again = askForTheProduct(world.hub(), "again", RowExpr.source(CARDS, TestSite.COLS));
+        pass(5);
+        assertThat(again).isDone();
     }
 
     @Test

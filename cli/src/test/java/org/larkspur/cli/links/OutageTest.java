@@ -28,6 +28,8 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.SiteRegister;
+import org.larkspur.testing.KnownIssue;
 
 /** After 120 s, and not before, the jobs that need an unreachable site fail within 10 s. */
 @Timeout(120)
@@ -159,6 +161,29 @@ class OutageTest {
         world.hub().lead(2);
         assertThat(world.hub().catalog().map(LOANS).sites()).containsExactly(world.lender1.id, world.lender2.id);
         assertFailsBetween(50, 60, world.opening(FIRST, "job", LOANS));
+    }
+
+    @Test
+    @KnownIssue(value = "K39: a restarted leader with a wrong clock fails jobs early", symptom = "after 119 s")
+    void theDeadlineHoldsWhenARestartedLeadersClockIsAhead() throws Exception {
+        world.started().cut(LENDER);
+        world.advance(60);
+        world.clockOf(FIRST).moveWallClock(Duration.ofDays(31));
+        world.register = withoutAges(world.register);
+        world.restart(FIRST);
+        world.hub().lead(2);
+        Future<?> job = world.opening(FIRST, "job", LOANS);
+
+        world.advance(59);
+
+        assertThat(job).as("after 119 s").isNotDone();
+    }
+
+    /** As a ledger that was read from its database. */
+    private static SiteRegister withoutAges(SiteRegister register) {
+        SiteRegister copy = new MemoryRegister(() -> Duration.ZERO);
+        register.withPrefix("").forEach((key, value) -> copy.put(key, value).join());
+        return copy;
     }
 
     @Test

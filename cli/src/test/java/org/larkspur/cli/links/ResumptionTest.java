@@ -163,6 +163,25 @@ class ResumptionTest {
                 .containsExactly(unstored.outputs().getFirst().value().values());
     }
 
+    @Test
+    void aJobThatIsSuspendedWhileItIsPinnedAgainKeepsItsVersionsThroughTheOutage() throws Exception {
+        world.cut("lender-2");
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+        Future<?> pinning =
+                world.begin(() -> world.hub(Simulation.SECOND).resume(ATTEMPT, Questions.SUBMISSION, stored));
+        world.advance(10);
+
+        pinning.cancel(true);
+        world.until(() -> world.hub(Simulation.SECOND).waitingFor(ATTEMPT).isEmpty());
+        world.advance(100);
+        world.heal("lender-2");
+        world.advance(5);
+
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+        assertThat(world.ask(resume(), scoreOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
     private JobResult run(String leader, AttemptId attempt, RecoveryLog log) throws Exception {
         Submission total = new Submission(new AnalystId("ada"), "write(sum(read('loans')), 'total')", new TreeMap<>());
         Driver driver = new Driver(world.hub(leader));

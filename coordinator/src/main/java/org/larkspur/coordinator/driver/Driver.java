@@ -2,12 +2,14 @@ package org.larkspur.coordinator.driver;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplyLog;
 import org.larkspur.accuracy.loops.ProvenLoop;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
@@ -37,6 +39,9 @@ public final class Driver implements Engine {
 
     /** Each job's log has this much, so that those of a burst leave most of the heap to the jobs themselves. */
     private static final long MOST_BYTES_LOGGED = Runtime.getRuntime().maxMemory() / 1024;
+
+    /** A script that still meets a new dataset after so many attempts has all of them pinned. */
+    private static final int ATTEMPTS_TO_FIND_NAMES = 5;
 
     private final Consortium consortium;
 
@@ -70,13 +75,25 @@ public final class Driver implements Engine {
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), sites.catalog());
         Federation federation = recovery.open(sites, attempt, submission, datasets);
         Conditions conditions = recovery.conditions(sites);
-        Planner planner = new Planner(script, submission.args(), federation.catalog(), conditions);
+        Set<DatasetName> read = ConcurrentHashMap.newKeySet();
+        Planner planner =
+                new Planner(script, submission.args(), federation.catalog().reportingTo(read::add), conditions);
         rehearsed.take(submission).ifPresent(planner::learnFrom);
         try (CentralCores.Share share = cores.shareOf(MemoryAccount.current())) {
             ReplyLog log = new ReplyLog(
                     recovery.replies(share.whileAsking(new SiteReplies(federation, combine))), MOST_BYTES_LOGGED);
             return ScopedValue.where(MemoryAccount.OF_JOB, share)
                     .call(() -> run(attempt, planner, forcing, options, log));
+        } catch (LarkspurException failure) {
+            if (failure.getMessage().startsWith(Catalog.NO_SUCH_DATASET) && submission.repeats() == null) {
+                Set<DatasetName> published = sites.catalog().names();
+                read.retainAll(published);
+                if (!federation.catalog().names().containsAll(read)) {
+                    read.addAll(federation.catalog().names());
+                    throw new DatasetNotPinned(attempt.number() < ATTEMPTS_TO_FIND_NAMES ? read : published);
+                }
+            }
+            throw failure;
         }
     }
 
@@ -114,6 +131,11 @@ public final class Driver implements Engine {
     @Override
     public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
         return consortium.among(named).availability(datasets);
+    }
+
+    @Override
+    public void requireSites(Set<SiteId> named, Set<DatasetName> datasets) {
+        consortium.among(named).requireSites(datasets);
     }
 
     /** A long script compiles to tens of megabytes, which each of its jobs holds to the end. */

@@ -30,4 +30,7 @@ public interface Engine {
     boolean hasOutage();
 
     Availability availability(Set<SiteId> named, Set<DatasetName> datasets);
+
+    /** @throws LarkspurException that names the site, if {@link #availability} is {@code UNREACHABLE} for a site's silence */
+    void requireSites(Set<SiteId> named, Set<DatasetName> datasets);
 }

@@ -5,6 +5,6 @@ public enum Availability {
     AVAILABLE,
     /** It will have to wait: one of them is silent, or two of them cannot reach each other. */
     DELAYED,
-    /** One has been silent for so long that the job will fail at once. */
+    /** That has lasted so long that the job will fail at once. */
     UNREACHABLE
 }

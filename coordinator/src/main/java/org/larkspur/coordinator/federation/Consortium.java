@@ -30,6 +30,9 @@ public interface Consortium extends Conditions {
         return Availability.AVAILABLE;
     }
 
+    /** @throws LarkspurException if a site that may hold one of the datasets counts as unreachable. No site is asked */
+    default void requireSites(Set<DatasetName> datasets) {}
+
     /**
      * Pins, in one round trip, the current version at every site that holds one of the datasets.
      *

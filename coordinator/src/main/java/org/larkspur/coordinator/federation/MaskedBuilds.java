@@ -6,10 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -73,7 +75,11 @@ final class MaskedBuilds {
         }
     }
 
+    /** A build that goes on trying a broken link for a suspended job, so that the outage is still timed. */
+    private record Unattended(AttemptId attempt, Pairing pairing, Build build) {}
+
     private final Hub hub;
+    private final Queue<Unattended> unattended = new ConcurrentLinkedQueue<>();
     private final MaskedProductStore store;
     private final CpuThrottle throttle;
     private final Map<Lineage, Build> builds = new HashMap<>();
@@ -100,17 +106,25 @@ final class MaskedBuilds {
 
     void tick() {
         places.takeBackFrom(site -> hub.member(site).silence().isLate());
+        for (Unattended left : unattended) {
+            if (left.build.outcome.isDone() || hub.attempts().noneMatch(left.attempt::equals)) {
+                unattended.remove(left);
+                leave(left.pairing, left.build);
+            }
+        }
     }
 
     boolean has(Pairing pairing) {
         return store.find(pairing.name()).isPresent();
     }
 
-    /** Whether two of these sites cannot reach each other. */
-    boolean hasOutageAmong(Collection<SiteId> sites) {
+    /** That of the worst link between two of these sites. */
+    Availability availabilityAmong(Collection<SiteId> sites) {
         return outages.entrySet().stream()
-                .anyMatch(pair ->
-                        sites.containsAll(pair.getKey()) && pair.getValue().lasts());
+                .filter(pair -> sites.containsAll(pair.getKey()))
+                .map(pair -> pair.getValue().availability())
+                .max(Comparator.naturalOrder())
+                .orElse(Availability.AVAILABLE);
     }
 
     Optional<String> waitingFor(AttemptId attempt) {
@@ -156,6 +170,13 @@ final class MaskedBuilds {
                 }
             }
             return outcomes;
+        } catch (InterruptedException suspended) {
+            for (Pairing pairing : List.copyOf(open.keySet())) {
+                if (open.get(pairing).outage.lasts()) {
+                    unattended.add(new Unattended(attempt.attempt(), pairing, open.remove(pairing)));
+                }
+            }
+            throw suspended;
         } finally {
             waiting.remove(attempt.attempt());
             open.forEach(this::leave);

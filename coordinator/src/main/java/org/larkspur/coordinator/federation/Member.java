@@ -89,6 +89,12 @@ final class Member {
         return silence;
     }
 
+    void requireReachable() {
+        if (silence.isUnreachable()) {
+            throw RoundTripFailures.unreachable(site);
+        }
+    }
+
     Optional<Announcement> announcement() {
         return announcement;
     }

@@ -26,7 +26,12 @@ record NamedSites(Hub hub, Set<SiteId> named) implements Consortium {
 
     @Override
     public Availability availability(Set<DatasetName> datasets) {
-        return hub.availability(named, datasets);
+        return hub.availabilityOf(hub.sitesNeeded(named, datasets));
+    }
+
+    @Override
+    public void requireSites(Set<DatasetName> datasets) {
+        hub.sitesNeeded(named, datasets).forEach(Member::requireReachable);
     }
 
     @Override

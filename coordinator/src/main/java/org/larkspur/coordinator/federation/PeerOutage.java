@@ -39,6 +39,13 @@ final class PeerOutage {
         return lastFailure.isPresent() && !clock.hasPassed(LAPSES, lastFailure.getAsLong());
     }
 
+    synchronized Availability availability() {
+        if (!lasts()) {
+            return Availability.AVAILABLE;
+        }
+        return wasGivenUpSince(since) ? Availability.UNREACHABLE : Availability.DELAYED;
+    }
+
     /** Whether the builds that were under way at that time have failed. */
     synchronized boolean wasGivenUpSince(long nanos) {
         return givenUp.isPresent() && givenUp.getAsLong() >= nanos;

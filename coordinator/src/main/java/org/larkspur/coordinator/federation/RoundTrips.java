@@ -267,11 +267,7 @@ final class RoundTrips {
     }
 
     void requireReachable(Set<SiteId> sites) {
-        for (SiteId site : sites) {
-            if (hub.member(site).silence().isUnreachable()) {
-                throw RoundTripFailures.unreachable(site);
-            }
-        }
+        sites.forEach(site -> hub.member(site).requireReachable());
     }
 
     private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {

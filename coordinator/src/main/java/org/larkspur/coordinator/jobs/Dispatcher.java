@@ -1,10 +1,12 @@
 package org.larkspur.coordinator.jobs;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -199,6 +201,7 @@ final class Dispatcher {
 
     private void reconsider() {
         Map<JobId, Availability> surveyed = outages.survey(jobsIfAnyWaits());
+        outages.failuresOf(neverStarted(surveyed.keySet())).forEach(this::failTogether);
         synchronized (this) {
             queue.note(surveyed);
             queue.inTheWay().forEach(id -> attempt(id).ifPresent(Attempt::suspend));
@@ -209,6 +212,30 @@ final class Dispatcher {
             }
             startWhatFits();
         }
+    }
+
+    private synchronized List<JobId> neverStarted(Collection<JobId> jobs) {
+        return jobs.stream()
+                .filter(id -> find(id).filter(job -> job.attempt == null && job.job.attempt() == 0)
+                        .isPresent())
+                .toList();
+    }
+
+    /** Thousands may wait for one site. A thread and two entries for each would take longer than promise 5 allows. */
+    private void failTogether(JobError failure, List<JobId> jobs) {
+        List<JobId> taken;
+        synchronized (this) {
+            taken = neverStarted(jobs);
+            taken.forEach(id -> queue.remove(tracked.get(id).job.analyst(), id));
+        }
+        JobDocuments.failAll(leaderTerm, taken, AttemptReport.BLANK.failed(failure));
+        synchronized (this) {
+            taken.stream().map(tracked::remove).filter(Objects::nonNull).forEach(job -> {
+                job.settled.countDown();
+                JobMetrics.ended(job.job.acceptedAt(), failure.code());
+            });
+        }
+        taken.forEach(id -> LOG.info("job {}: failed with {}", id, failure.code()));
     }
 
     private Stream<Attempt> runningWith(Map<JobId, Availability> surveyed, Availability sites) {

@@ -17,12 +17,14 @@ import org.larkspur.coordinator.federation.Availability;
 
 /**
  * Decides which job runs next: one of the highest priority, and of those the oldest of the analyst who has the fewest running.
- * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. Not
+ * Every tenth place is given without regard to priority, so that no job waits for ever. A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. Not
  * thread-safe.
  */
 final class FairQueue {
     /** Bounds the jobs that start out of turn, only to fail. */
     private static final int MOST_JOBS_TO_A_PLACE = 2;
+
+    private static final int PLACES_IN_A_ROUND = 10;
 
     private record Candidate(AnalystId analyst, JobId job, int priority, int running) {}
 
@@ -39,6 +41,7 @@ final class FairQueue {
     private Map<JobId, Availability> availability = Map.of();
     private int running;
     private int waiting;
+    private long placesGiven;
 
     FairQueue(JobLimits limits, ToIntBiFunction<AnalystId, JobId> priorities) {
         this.priorities = priorities;
@@ -119,8 +122,10 @@ final class FairQueue {
     }
 
     private Stream<Candidate> candidates(AnalystId analyst, Share share) {
+        boolean byPriority = (placesGiven + 1) % PLACES_IN_A_ROUND != 0;
         return share.waiting.stream()
-                .map(job -> new Candidate(analyst, job, priorities.applyAsInt(analyst, job), share.running.size()));
+                .map(job -> new Candidate(
+                        analyst, job, byPriority ? priorities.applyAsInt(analyst, job) : 0, share.running.size()));
     }
 
     /** For a job that could not start after all, or has given up its place. It keeps its turn. */
@@ -182,6 +187,7 @@ final class FairQueue {
         share.running.add(job);
         waiting--;
         running++;
+        placesGiven++;
         return job;
     }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
@@ -35,6 +36,9 @@ public final class JobDocuments {
 
     /** An entry has room for two documents, or pieces of one. */
     private static final int PIECE_BYTES = LeaderTerm.MAX_ATTACHED_BYTES / 2;
+
+    /** Other entries wait while one is applied. */
+    private static final int MOST_FAILED_AT_ONCE = 1000;
 
     private static final String SHARE_IS_FULL = "your recent jobs fill your share of the space for results";
     private static final String WAIT_FOR_ROOM =
@@ -135,6 +139,13 @@ public final class JobDocuments {
     static void fail(LeaderTerm leaderTerm, JobId id, AttemptReport report) {
         leaderTerm.commit(
                 new Command.Fail(id, System.currentTimeMillis()), Map.of(Document.REPORT, encode(report, "error")));
+    }
+
+    static void failAll(LeaderTerm leaderTerm, List<JobId> jobs, AttemptReport report) {
+        Map<Document, byte[]> attached = Map.of(Document.REPORT, encode(report, "error"));
+        jobs.stream()
+                .gather(Gatherers.windowFixed(MOST_FAILED_AT_ONCE))
+                .forEach(some -> leaderTerm.commit(new Command.FailAll(some, System.currentTimeMillis()), attached));
     }
 
     /** A plan is only for reading, so one that is too long is cut to its estimate rather than fail the job. */

@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.language.value.MemoryAccount;
@@ -22,10 +23,12 @@ import org.larkspur.language.value.MemoryAccount;
  * than is free is suspended: it drops all that it has, and runs again from its start once that much is reserved for it.
  *
  * <p>A running job is suspended for a waiting one's sake if its priority is lower, if its analyst has more than a fair share,
- * or if it has had its turn. Each turn is four times as long as the job's last, so every job ends.
+ * or if it has had its turn. Each turn is four times as long as the job's last, so every job ends. Higher priorities
+ * could still keep one waiting for ever, so every ten minutes the longest waiter has a turn ahead of them.
  */
 final class JobMemory {
     static final Duration FIRST_TURN = Duration.ofSeconds(30);
+    static final Duration BETWEEN_PROMOTIONS = Duration.ofMinutes(10);
     private static final int GROWTH_OF_A_TURN = 4;
     private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
     /** A job that holds no more than this part of the whole is small. The last eighth is kept for such jobs. */
@@ -62,6 +65,7 @@ final class JobMemory {
     private long used;
     private long grants;
     private long lastReview;
+    private long lastPromotion;
     /** Whether what comes free is being gathered for a waiting job. */
     private boolean gathering;
 
@@ -77,6 +81,7 @@ final class JobMemory {
         this.limit = limitBytes;
         this.mostForOneJob = mostForOneJob;
         this.nanos = nanos;
+        lastPromotion = nanos.getAsLong();
     }
 
     /** What one job holds. */
@@ -97,6 +102,9 @@ final class JobMemory {
         private long since;
 
         private volatile boolean suspended;
+
+        /** Whether it ranks above every priority, until it has had a turn. */
+        private boolean promoted;
 
         private Account(Share share, IntSupplier priorityNow) {
             this.share = share;
@@ -254,14 +262,32 @@ final class JobMemory {
         lastReview = nanos.getAsLong();
         gathering = false;
         if (!waiting.isEmpty()) {
-            // Read once, since a priority that changed during a sort would break it.
-            List.of(waiting, holders).forEach(jobs -> jobs.forEach(job -> job.priority = job.priorityNow.getAsInt()));
+            readPriorities();
             for (Account next = nextThatFits(); next != null; next = nextThatFits()) {
                 waiting.remove(next);
                 count(next, 0, next.needed);
                 next.admitted.release();
             }
         }
+    }
+
+    /** They are read once, since a priority that changed during a sort would break it. */
+    private void readPriorities() {
+        List<Account> all = Stream.concat(waiting.stream(), holders.stream()).toList();
+        holders.forEach(job -> job.promoted &= timeLeft(job) > 0);
+        all.forEach(job -> job.priority = job.priorityNow.getAsInt());
+        int highest = all.stream().mapToInt(job -> job.priority).max().orElseThrow();
+        if (lastReview - lastPromotion >= BETWEEN_PROMOTIONS.toNanos()
+                && all.stream().noneMatch(job -> job.promoted)) {
+            waiting.stream()
+                    .filter(job -> job.priority < highest && lastReview - job.since >= BETWEEN_PROMOTIONS.toNanos())
+                    .findFirst()
+                    .ifPresent(job -> job.promoted = true);
+        }
+        all.stream().filter(job -> job.promoted).forEach(job -> {
+            job.priority = highest + 1;
+            lastPromotion = lastReview;
+        });
     }
 
     /** Null if none does, or if room is being made for one. A job for which none can be made is passed by smaller ones. */
@@ -310,7 +336,8 @@ final class JobMemory {
 
     private boolean mustGiveWay(Account holder, long ofItsAnalyst, Account job) {
         if (holder.priority != job.priority) {
-            return holder.priority < job.priority;
+            // An urgent job's own turns must grow too, or it might never get beyond its replay.
+            return holder.priority < job.priority && (!job.promoted || timeLeft(holder) <= 0);
         }
         // An analyst who holds nothing gets room for one job of any size, if the others can each keep a job.
         long leastLeft = job.share.counted == 0 ? 1 : job.share.counted + countedFor(job.needed);
@@ -329,7 +356,7 @@ final class JobMemory {
     private boolean takesTurnsWith(Account holder, Account job) {
         return lastReview - job.since >= FIRST_TURN.toNanos()
                 && holder.priority <= job.priority
-                && holder.share.counted > job.share.counted;
+                && (job.promoted || holder.share.counted > job.share.counted);
     }
 
     private long timeLeft(Account holder) {

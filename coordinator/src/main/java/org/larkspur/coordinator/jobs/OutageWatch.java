@@ -1,9 +1,13 @@
 package org.larkspur.coordinator.jobs;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
@@ -14,8 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the jobs that need a missing site from those that do not, whether or not they have started. This decides only
- * who goes first, and never how a job ends. Not thread-safe.
+ * Tells the jobs that need a missing site from those that do not, whether or not they have started. Not thread-safe.
  */
 final class OutageWatch {
     private static final Logger LOG = LoggerFactory.getLogger(OutageWatch.class);
@@ -24,7 +27,7 @@ final class OutageWatch {
     private final Engine engine;
     private final Map<JobId, Need> needs = new HashMap<>();
 
-    private record Need(Set<SiteId> named, Set<DatasetName> datasets) {}
+    private record Need(Set<SiteId> named, Set<DatasetName> datasets, boolean isRepeat) {}
 
     OutageWatch(JobDocuments documents, Engine engine) {
         this.documents = documents;
@@ -47,7 +50,9 @@ final class OutageWatch {
             try {
                 if (!needs.containsKey(job)) {
                     Submission submission = documents.request(job).submission();
-                    needs.put(job, new Need(submission.sites(), engine.datasets(submission)));
+                    needs.put(
+                            job,
+                            new Need(submission.sites(), engine.datasets(submission), submission.repeats() != null));
                 }
                 found.put(
                         job,
@@ -57,5 +62,22 @@ final class OutageWatch {
             }
         }
         return found;
+    }
+
+    /** Of surveyed jobs that have pinned nothing, those that would fail at once, by their errors. A repeat has its first run's sites. */
+    Map<JobError, List<JobId>> failuresOf(List<JobId> jobs) {
+        Map<JobError, List<JobId>> failures = new HashMap<>();
+        jobs.stream()
+                .filter(job -> !needs.get(job).isRepeat)
+                .collect(Collectors.groupingBy(needs::get))
+                .forEach((need, alike) -> {
+                    try {
+                        engine.requireSites(need.named, need.datasets);
+                    } catch (LarkspurException lost) {
+                        failures.computeIfAbsent(JobError.of(lost), _ -> new ArrayList<>())
+                                .addAll(alike);
+                    }
+                });
+        return failures;
     }
 }

@@ -35,6 +35,9 @@ public sealed interface Command {
     /** Has no effect if the job has ended. */
     record Fail(JobId job, long time) implements Command {}
 
+    /** The same for many jobs, each of which gets the attached report. */
+    record FailAll(List<JobId> jobs, long time) implements Command {}
+
     /**
      * Takes in a job that has ended in another ledger. Where it has ended here too, this only supplies pieces that were
      * lost, and starts its retention anew. So it may be repeated, and holds in any leader term.

@@ -92,11 +92,8 @@ public final class JobTable implements Closeable {
                         current(attempt),
                         entry,
                         row -> row.without(Document.RECOVERY).as(row.job().ended(Job.Outcome.COMPLETED, time), clock));
-            case Command.Fail(JobId id, long time) ->
-                change(
-                        rows.unfinished(id),
-                        entry,
-                        row -> row.withoutAttempt().as(row.job().ended(Job.Outcome.FAILED, time), clock));
+            case Command.Fail(JobId id, long time) -> fail(List.of(id), time, entry);
+            case Command.FailAll(List<JobId> ids, long time) -> fail(ids, time, entry);
             case Command.Import imported -> takeIn(imported, entry);
             case Command.Put put -> put(put);
             case Command.Inaugurate(long leastTerm) -> term = Math.max(term + 1, leastTerm);
@@ -314,6 +311,15 @@ public final class JobTable implements Closeable {
             }
             Job job = new Job(accept.job(), accept.analyst(), accept.requestId(), accept.time(), 0, 0, null, 0);
             write(Optional.empty(), new JobRow(job, Map.of(), 0), entry);
+        }
+    }
+
+    private void fail(List<JobId> ids, long time, LedgerEntry entry) throws IOException {
+        for (JobId id : ids) {
+            change(
+                    rows.unfinished(id),
+                    entry,
+                    row -> row.withoutAttempt().as(row.job().ended(Job.Outcome.FAILED, time), clock));
         }
     }
 

@@ -66,6 +66,7 @@ public final class RecoveryLog implements AutoCloseable {
     private RecoveryPiece.State lastTaken = RecoveryPiece.State.getDefaultInstance();
     private volatile Federation federation;
     private Store store = () -> {};
+    private Optional<Set<DatasetName>> needed = Optional.empty();
 
     /** For a new attempt. */
     public RecoveryLog() {
@@ -120,7 +121,7 @@ public final class RecoveryLog implements AutoCloseable {
         boolean hasPinned = inherited.filter(last -> !last.getUnpinned()).isPresent();
         Set<DatasetName> read = hasPinned
                 ? datasetsOf(inherited.orElseThrow())
-                : submission.repeatedDatasets().orElseGet(datasets);
+                : submission.repeatedDatasets().or(() -> needed).orElseGet(datasets);
         timer.begin(AttemptTimer.Phase.LINKS);
         Federation opened = inherited.isPresent()
                 ? consortium.resume(attempt, submission, resumption(inherited.get(), read))
@@ -128,6 +129,11 @@ public final class RecoveryLog implements AutoCloseable {
         if (notePinned(opened, read)) {
             store.awaitNextPiece();
         }
+    }
+
+    /** Has a new attempt pin these datasets, in place of those that its script is expected to read. */
+    public void pinInstead(Set<DatasetName> datasets) {
+        needed = Optional.of(datasets);
     }
 
     public boolean isOpen() {

@@ -89,6 +89,21 @@ class FairQueueTest {
         assertThat(end("bob2")).containsExactly("dee1");
     }
 
+    @Test
+    void aStreamOfUrgentJobsLeavesEveryTenthPlaceToTheOthers() {
+        submit(AVAILABLE, "ada1", "ada2", "bob1");
+        priorities.put("cy1", -9);
+        submit(AVAILABLE, "cy1");
+
+        List<String> started = new ArrayList<>(List.of("bob1"));
+        for (char next = 'a'; next <= 'j'; next++) {
+            submit(AVAILABLE, "bob" + next);
+            started.addAll(end(started.getLast()));
+        }
+
+        assertThat(started).containsSubsequence("bobf", "cy1", "bobg");
+    }
+
     private List<String> submit(Availability availability, String... jobs) {
         for (String job : jobs) {
             queue.add(analystOf(job), new JobId(job));

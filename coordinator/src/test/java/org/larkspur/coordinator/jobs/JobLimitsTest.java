@@ -95,6 +95,26 @@ class JobLimitsTest {
     }
 
     @Test
+    void queuedJobsFailForALostSiteWithoutBeingStarted() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 99, 99, 9, DAY))) {
+            Analyst ada = cluster.leader().ada();
+            ada.submit(HOLD);
+            String local = ada.submit(HOLD);
+            List<String> queued = Stream.generate(() -> ada.submit("{'script': 'hold', 'args': {'remote': 1}}"))
+                    .limit(20)
+                    .toList();
+
+            cluster.engine.remote = Availability.UNREACHABLE;
+
+            for (String id : queued) {
+                assertThat(ada.awaitEnd(id).path("error").toString()).contains("SITE_UNREACHABLE", "lender-01");
+            }
+            assertThat(cluster.engine.started).hasSize(1);
+            assertThat(ada.job(local).get("state").asText()).isEqualTo("QUEUED");
+        }
+    }
+
+    @Test
     void aSuspendedJobKeepsItsVersionsUntilItIsCancelled() throws IOException {
         try (Coordinators cluster = start(new JobLimits(1, 1, 9, 9, 9, DAY))) {
             Analyst ada = cluster.leader().ada();

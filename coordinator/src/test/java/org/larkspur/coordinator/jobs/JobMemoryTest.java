@@ -196,15 +196,19 @@ class JobMemoryTest {
     }
 
     @Test
-    void aHigherPriorityTakesTheRoomAtOnceAndKeepsIt() {
+    void aHigherPriorityTakesTheRoomAtOnceAndYieldsOnlyOneTurnInTenMinutes() {
         LongJob usual = start("ada", CELLS);
         LongJob urgent = start("bob", CELLS);
         urgent.priority.set(1);
 
-        for (Duration time : List.of(Duration.ofSeconds(1), Duration.ofHours(1))) {
+        for (Duration time : List.of(Duration.ofSeconds(1), JobMemory.BETWEEN_PROMOTIONS.minusSeconds(1))) {
             pass(time);
             assertThat(List.of(urgent.runs(), usual.runs())).containsExactly(true, false);
         }
+        pass(Duration.ofSeconds(1));
+        assertThat(List.of(urgent.runs(), usual.runs())).containsExactly(false, true);
+        pass(JobMemory.FIRST_TURN);
+        assertThat(List.of(urgent.runs(), usual.runs())).containsExactly(true, false);
     }
 
     @Test

@@ -73,6 +73,11 @@ final class RehearsedRun extends Run implements Rehearsal {
         return progress;
     }
 
+    static void supplyZeros(Demand demand) {
+        demand.supply(
+                Matrix.filled(demand.fragment().resultRows(), demand.fragment().resultCols(), 0));
+    }
+
     /** See {@link Script#certainRounds}. */
     int countCertainRounds(Predicate<Demand> counts, int enough) {
         int rounds = 0;
@@ -81,8 +86,7 @@ final class RehearsedRun extends Run implements Rehearsal {
                     && advance() instanceof Progress.Waiting(List<Demand> demands)
                     && !trace.hasGuessed()) {
                 rounds += demands.stream().anyMatch(counts) ? 1 : 0;
-                demands.forEach(demand -> demand.supply(Matrix.filled(
-                        demand.fragment().resultRows(), demand.fragment().resultCols(), 0)));
+                demands.forEach(RehearsedRun::supplyZeros);
             }
             return rounds;
         } finally {

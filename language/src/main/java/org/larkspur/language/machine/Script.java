@@ -9,6 +9,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
@@ -23,6 +25,7 @@ import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.builtin.Arguments;
 import org.larkspur.language.program.Program;
+import org.larkspur.language.program.ReadNames;
 import org.larkspur.language.value.Datasets;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Limits;
@@ -100,15 +103,34 @@ public final class Script {
                 .countCertainRounds(counts, enough);
     }
 
-    /** The catalog's datasets that the script might read. A name that the script computes might be any of them. */
+    /** The catalog's datasets that the script is expected to read. Names that it computes are taken from a rehearsal, which can miss one that depends on the data. */
     public Set<DatasetName> datasets(Map<String, Object> args, Catalog catalog) {
         Set<String> typed = program.signature()
                 .map(signature -> Arguments.datasets(signature, args, catalog))
                 .orElse(Set.of());
-        Predicate<String> mayBeRead = program.readNames().given(args).or(typed::contains);
+        ReadNames.Found found = program.readNames().given(args);
+        Set<DatasetName> rehearsed = found.someAreComputed() ? readInRehearsal(args, catalog) : Set.of();
         return catalog.names().stream()
-                .filter(dataset -> mayBeRead.test(dataset.name()))
+                .filter(dataset -> found.names().contains(dataset.name())
+                        || typed.contains(dataset.name())
+                        || rehearsed.contains(dataset))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Set<DatasetName> readInRehearsal(Map<String, Object> args, Catalog catalog) {
+        Set<DatasetName> read = new TreeSet<>();
+        try {
+            Rehearsal rehearsal = rehearse(args, catalog.reportingTo(read::add));
+            while (rehearsal.advance() instanceof Progress.Waiting(List<Demand> demands)) {
+                demands.forEach(RehearsedRun::supplyZeros);
+            }
+        } catch (LarkspurException failure) {
+            // The real run meets any other failure at the same place, and reports it.
+            if (failure.code() == ErrorCode.CANCELLED) {
+                throw failure;
+            }
+        }
+        return read;
     }
 
     /** Runs on whole matrices in this process, with no rewrites, no privacy rules and all the memory there is. */

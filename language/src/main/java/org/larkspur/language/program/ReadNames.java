@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.syntax.Expr;
 
@@ -31,8 +30,11 @@ public final class ReadNames {
         read.add(name);
     }
 
-    /** Whether the script might read a dataset of a given name. */
-    public Predicate<String> given(Map<String, Object> args) {
+    /** @param someAreComputed whether the script may read other names besides, which only running it can tell */
+    public record Found(Set<String> names, boolean someAreComputed) {}
+
+    public Found given(Map<String, Object> args) {
+        boolean computed = false;
         Set<String> names = new HashSet<>();
         Set<String> followed = new HashSet<>();
         Deque<Expr> open = new ArrayDeque<>(read);
@@ -49,11 +51,9 @@ public final class ReadNames {
                 case Expr.Application call
                 when call.function().equals("ifdef") && call.operand(0) instanceof Expr.Argument argument ->
                     open.push(call.operand(args.containsKey(argument.name()) ? 0 : 1));
-                case Expr.Application _ -> {
-                    return _ -> true;
-                }
+                case Expr.Application _ -> computed = true;
             }
         }
-        return names::contains;
+        return new Found(names, computed);
     }
 }
