@@ -17,6 +17,8 @@ BEHIND_SECONDS = -50 * 60  # a new cluster's certificates have been valid for on
 SHORT_STALL_SECONDS = 15
 SHORT_BREAK_SECONDS = 10
 BLOCKED_PRODUCTS = 24
+LARGEST_PACKET = 1400
+ONE_WAY_SECONDS = 30
 
 
 def clock_jumps(stage: Stage) -> None:
@@ -97,6 +99,48 @@ def link_down(stage: Stage) -> None:
         orders.append(stage.analysts.place(Joined("telco", columns[0])))
         hold(stage, fault, seconds)
         stage.await_end([*orders, stage.analysts.place(Joined("bureau", columns[0]))])
+
+
+def leader_without_sites(stage: Stage) -> None:
+    """The leader hears no site for 150 s. The other coordinators and the analysts still reach it."""
+    _restart_behind_lossy_links(stage, stage.book.size.sites)
+    stage.await_round_trips(stage.burst(), 10)
+    stage.saboteur.publish(stage.book.publishers[0])
+    fault = stage.saboteur.lose_packets(stage.saboteur.leader(), up=0, down=0)
+    stage.saboteur.leader()
+    stage.await_fresh_results()
+    hold(stage, fault, OUTAGE_SECONDS)
+
+
+def lossy_links(stage: Stage) -> None:
+    """A lender's links drop large packets for 150 s, and then lose each direction in turn for 30 s."""
+    saboteur, site = stage.saboteur, stage.book.publishers[1]
+    _restart_behind_lossy_links(stage, (site,))
+    load_before_an_outage(stage, site)
+    hold(stage, saboteur.lose_packets(site, up=LARGEST_PACKET, down=LARGEST_PACKET), OUTAGE_SECONDS)
+    for direction in ("up", "down"):
+        carriers = stage.carriers(2, 60)
+        stage.await_round_trips(carriers, 5)
+        hold(stage, saboteur.lose_packets(site, **{direction: 0}), ONE_WAY_SECONDS)
+        stage.await_end(carriers)
+
+
+def read_errors(stage: Stage) -> None:
+    """Reads of the state disk fail for 15 s: at a lender, at a follower, and at the leader."""
+    saboteur, site = stage.saboteur, stage.book.publishers[0]
+    stage.await_round_trips(stage.burst(), 10)
+    saboteur.publish(site)
+    leader, follower, _ = leader_first(stage)
+    for node in (site, follower, leader):
+        stage.await_round_trips(stage.carriers(2, 60), 5)
+        hold(stage, saboteur.strike("unreadable", node), SHORT_STALL_SECONDS)
+        stage.await_fresh_results()
+
+
+def _restart_behind_lossy_links(stage: Stage, sites: tuple[str, ...]) -> None:
+    for site in sites:
+        stage.saboteur.give_lossy_links(site)
+    lift_all(stage, [(stage.saboteur.strike("kill", site), "kept") for site in sites])
 
 
 def _replace_the_leader(stage: Stage) -> None:

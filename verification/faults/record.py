@@ -110,7 +110,7 @@ class Order:
 class Fault:
     """A command takes time, so a fault starts somewhere between `ordered` and `struck`."""
 
-    kind: str  # kill, pause, cut, rot, stall, clock, deletion or link
+    kind: str  # kill, pause, cut, rot, stall, unreadable, clock, deletion, loss or link
     node: str
     ordered: float
     struck: float

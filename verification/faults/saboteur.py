@@ -14,12 +14,12 @@ from random import Random
 from typing import Iterable, Iterator
 
 from ..harness.cluster import Cluster, eventually
+from ..harness.lossy_link import DOWN, UP, LossyLink, lossy_links
 from ..harness.relay import Relay, interpose
-from . import clocks
+from . import clocks, faulty_disk
 from .analysts import Analysts
 from .book import LATER_EDITIONS
 from .record import Fault, Publication, Record, Skew, instant
-from .stalled_disk import StalledDisk
 from .watch import INTERMEDIATES, WORKERS, Watch, process_status
 
 RECOVERY_SECONDS = 120
@@ -34,7 +34,8 @@ class Saboteur:
     def __init__(self, cluster: Cluster, record: Record, analysts: Analysts, watch: Watch):
         self._cluster, self._record, self._analysts, self._watch = cluster, record, analysts, watch
         self._dying: dict[str, str] = {}
-        self._stalled: dict[str, StalledDisk] = {}
+        self._faulty_disks: dict[str, faulty_disk.FaultyDisk] = {}
+        self._lossy_links: dict[tuple[str, str], LossyLink] = {}
         self._relays: dict[tuple[str, str], Relay] = {}
         with cluster.analyst() as api:
             sites = api.request("GET", "/v1/sites").body["sites"]
@@ -56,6 +57,10 @@ class Saboteur:
     def give_relay(self, site: str, partner: str) -> None:
         """From its next start on, its link to that partner can be broken."""
         self._relays[site, partner] = interpose(self._cluster, site, partner)
+
+    def give_lossy_links(self, site: str) -> None:
+        """From its next start on, its links to the coordinators can lose packets."""
+        self._lossy_links |= {(site, name): link for name, link in lossy_links(self._cluster, site).items()}
 
     def back_up(self, node: str) -> None:
         """Copies its disk as a crash would leave it. The node may later come back on that copy."""
@@ -96,6 +101,13 @@ class Saboteur:
             self._relays[site, partner].broken = True
         return fault
 
+    def lose_packets(self, node: str, up: float = math.inf, down: float = math.inf) -> Fault:
+        """Those above so many bytes, between a site and the coordinators or between a coordinator and the sites."""
+        with self._recorded("loss", node) as fault:
+            for link in self._lossy_links_of(node):
+                link.largest = {UP: up, DOWN: down}
+        return fault
+
     def strike(self, kind: str, node: str) -> Fault:
         pid = self._pid(node)
         with self._recorded(kind, node) as fault:
@@ -104,8 +116,10 @@ class Saboteur:
             elif kind == "pause":
                 os.kill(pid, signal.SIGSTOP)
             elif kind == "stall":
-                self._stalled[node] = StalledDisk(pid)
+                self._faulty_disks[node] = faulty_disk.stalled(pid)
                 time.sleep(SECONDS_TO_COUNT_AS_STALLED)
+            elif kind == "unreadable":
+                self._faulty_disks[node] = faulty_disk.unreadable(pid, self._disk(node))
             else:
                 self._watch.killed.add((node, pid))
                 self._dying[node] = _life(pid) or ""
@@ -137,8 +151,11 @@ class Saboteur:
             self._cluster.command("heal", fault.node)
         elif fault.kind == "pause":
             os.kill(pid, signal.SIGCONT)
-        elif fault.kind == "stall":
-            self._stalled.pop(fault.node).release()
+        elif fault.kind in ("stall", "unreadable"):
+            self._faulty_disks.pop(fault.node).release()
+        elif fault.kind == "loss":
+            for link in self._lossy_links_of(fault.node):
+                link.heal()
         elif fault.kind == "link":
             self._relays[fault.node, fault.peer].broken = False
         elif fault.kind == "clock":
@@ -152,9 +169,9 @@ class Saboteur:
             self._cluster.command("start", fault.node)
 
     def release_disks(self) -> None:
-        """A scenario that breaks off may leave some stalled."""
-        while self._stalled:
-            self._stalled.popitem()[1].release()
+        """A scenario that breaks off may leave some faulty."""
+        while self._faulty_disks:
+            self._faulty_disks.popitem()[1].release()
 
     def leader(self) -> str:
         def only_leader():
@@ -215,6 +232,9 @@ class Saboteur:
             raise FileNotFoundError(f"{node} has no {log} to lose")
         for file in files:
             file.unlink(missing_ok=True)
+
+    def _lossy_links_of(self, node: str) -> list[LossyLink]:
+        return [link for ends, link in self._lossy_links.items() if node in ends]
 
     def _pid(self, node: str) -> int:
         description = self._cluster.description
