@@ -106,7 +106,7 @@ final class MaskedBuilds {
 
     void tick() {
         places.takeBackFrom(site -> hub.member(site).silence().isLate());
-        for (Unattended left : unattended) {
+        for (Unattended left : List.copyOf(unattended)) {
             if (left.build.outcome.isDone() || hub.attempts().noneMatch(left.attempt::equals)) {
                 unattended.remove(left);
                 leave(left.pairing, left.build);
