@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -36,6 +35,7 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.coordinator.ledger.RetentionAgreement;
+import org.larkspur.coordinator.ledger.SiteReport;
 import org.larkspur.coordinator.ledger.StopDeadline;
 import org.larkspur.coordinator.ledger.Succession;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
@@ -282,8 +282,8 @@ public final class CoordinatorNode implements AutoCloseable {
         }
 
         @Override
-        public Map<SiteId, OptionalLong> fences() {
-            return hub.fences();
+        public Map<SiteId, Optional<SiteReport>> reports() {
+            return hub.reports();
         }
 
         @Override

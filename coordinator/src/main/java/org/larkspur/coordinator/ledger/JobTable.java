@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.ledger.JobRows.Stored;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /**
  * The replicated state: what the entries of the log add up to, in a database. One thread applies them, and any may read.
@@ -38,11 +39,14 @@ public final class JobTable implements Closeable {
     private final Database database;
     private final JobRows rows;
     private final Map<String, byte[]> values = new HashMap<>();
+    private final Map<String, Long> valueHashes = new HashMap<>();
+
     /** When this process applied each value. It is no part of the replicated state. */
     private final Map<String, Long> putAtNanos = new HashMap<>();
 
     private TermIndex lastEntry;
     private long term;
+    private long writes;
     private long clock;
     private boolean changing;
 
@@ -53,13 +57,15 @@ public final class JobTable implements Closeable {
             database.script("PRAGMA journal_mode = WAL");
             lastEntry = head.lastEntry();
             term = head.term();
+            writes = head.writes();
             clock = head.clock();
             rows = new JobRows(database, head);
-            database.list(
-                            "SELECT json, hash FROM site_values",
-                            row -> Hashed.read(row).as(Command.Put.class))
-                    .forEach(put -> values.put(put.key(), put.value()));
-            if (values.size() != head.values()) {
+            for (Hashed row : database.list("SELECT json, hash FROM site_values", Hashed::read)) {
+                Command.Put put = row.as(Command.Put.class);
+                values.put(put.key(), put.value());
+                valueHashes.put(put.key(), row.hash);
+            }
+            if (!head.hasValues(valueHashes.values())) {
                 throw new DamagedLedger(file + " has lost a value that it kept for the sites");
             }
         } catch (IOException | RuntimeException e) {
@@ -74,6 +80,7 @@ public final class JobTable implements Closeable {
             return false;
         }
         begin();
+        writes = entry.command() instanceof Command.Inaugurate ? 0 : writes + 1;
         switch (entry.command()) {
             case Command.Accept accept -> accept(accept, entry);
             case Command.Start(AttemptId attempt, long time) ->
@@ -114,7 +121,9 @@ public final class JobTable implements Closeable {
                         clock,
                         rows.hash(),
                         rows.unfinished().size(),
-                        values.size())
+                        values.size(),
+                        writes,
+                        Head.sumOf(valueHashes.values()))
                 .writeTo(database);
         database.run("COMMIT");
         changing = false;
@@ -158,10 +167,11 @@ public final class JobTable implements Closeable {
     }
 
     /** As {@link #set}, for all that is not a job. */
-    public synchronized void resumeFrom(long leaderTerm, long ledgerClock, Map<String, byte[]> siteValues)
+    public synchronized void resumeFrom(LedgerProgress progress, long ledgerClock, Map<String, byte[]> siteValues)
             throws IOException {
         begin();
-        term = leaderTerm;
+        term = progress.term();
+        writes = progress.writes();
         clock = ledgerClock;
         for (Map.Entry<String, byte[]> value : siteValues.entrySet()) {
             put(new Command.Put(value.getKey(), value.getValue()));
@@ -170,6 +180,10 @@ public final class JobTable implements Closeable {
 
     public synchronized TermIndex lastEntry() {
         return lastEntry;
+    }
+
+    public synchronized LedgerProgress progress() {
+        return new LedgerProgress(term, writes);
     }
 
     public synchronized long term() {
@@ -356,6 +370,7 @@ public final class JobTable implements Closeable {
         Hashed hashed = Hashed.of(put);
         database.run("REPLACE INTO site_values VALUES (?, ?, ?)", put.key(), hashed.json, hashed.hash);
         values.put(put.key(), put.value());
+        valueHashes.put(put.key(), hashed.hash);
         putAtNanos.put(put.key(), System.nanoTime());
     }
 

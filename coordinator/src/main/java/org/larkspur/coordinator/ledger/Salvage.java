@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.protocol.codec.LedgerProgress;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,11 +169,16 @@ final class Salvage {
             }
         });
         Map<String, byte[]> values = new HashMap<>();
+        List<Long> hashes = new ArrayList<>();
         forEachSoundRow("site_values", (_, hashed) -> {
             Command.Put put = hashed.as(Command.Put.class);
             values.put(put.key(), put.value());
+            hashes.add(hashed.hash);
         });
-        table.resumeFrom(head.map(Head::term).orElse(0L), head.map(Head::clock).orElse(latestEnd), values);
+        table.resumeFrom(
+                head.map(Head::progress).orElse(LedgerProgress.NONE),
+                head.map(Head::clock).orElse(latestEnd),
+                values);
         table.commit(head.map(Head::lastEntry).orElse(TermIndex.INITIAL_VALUE));
         table.flush();
         if (!incomplete.isEmpty()) {
@@ -180,7 +186,7 @@ final class Salvage {
         }
         return head.isPresent()
                 && head.get().hash() == table.hash()
-                && head.get().values() == values.size();
+                && head.get().hasValues(hashes);
     }
 
     private static Optional<Head> headOf(Database damaged) throws IOException {

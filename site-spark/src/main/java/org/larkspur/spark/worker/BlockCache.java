@@ -55,11 +55,10 @@ final class BlockCache implements AutoCloseable {
                         metadata -> metadata.holding().keys(), metadata -> new KeyHashCopy(metadata, this, shard)));
     }
 
-    /** A pass that still reads a deleted table keeps its mapping. */
     synchronized void keepOnly(Set<String> digests) throws IOException {
         for (String digest : List.copyOf(files.keySet())) {
             if (!digests.contains(digest)) {
-                files.remove(digest).close();
+                files.remove(digest).unmap();
             }
         }
         versions.values()
@@ -119,7 +118,7 @@ final class BlockCache implements AutoCloseable {
         if (known != null && known.isOnDisk()) {
             return known;
         } else if (known != null) {
-            files.remove(metadata.digest()).close();
+            files.remove(metadata.digest()).unmap();
         }
         files.put(
                 metadata.digest(),

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Checksum;
@@ -56,6 +58,8 @@ final class BlockFile implements AutoCloseable {
     private final Object fileKey;
     private final DirectReader disk;
     private final BitSet prefetched = new BitSet();
+    private final ReadWriteLock mapping = new ReentrantReadWriteLock();
+    private final Arena arena = Arena.ofShared();
 
     BlockFile(SegmentMetadata metadata, int cols, Path file, GatewayEndpoint gateway, DiskWatch watch)
             throws IOException {
@@ -68,7 +72,6 @@ final class BlockFile implements AutoCloseable {
             this.foundOnDisk = Files.exists(file);
             Files.createDirectories(file.getParent());
             try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-                Arena arena = Arena.ofAuto();
                 cells = MappedFiles.plain(
                         channel.map(FileChannel.MapMode.READ_ONLY, 0, metadata.rows() * rowBytes(), arena), arena);
             }
@@ -79,15 +82,20 @@ final class BlockFile implements AutoCloseable {
 
     /** A checked copy, in that buffer. */
     MemorySegment read(int block, BlockBuffer buffer, boolean direct) {
+        mapping.readLock().lock();
         try {
-            MemorySegment copy = direct ? disk.read(block, buffer) : buffer.copyOf(inPlace(block));
-            if (matches(copy.asByteBuffer(), block)) {
-                return copy;
+            if (arena.scope().isAlive()) {
+                MemorySegment copy = direct ? disk.read(block, buffer) : buffer.copyOf(inPlace(block));
+                if (matches(copy.asByteBuffer(), block)) {
+                    return copy;
+                }
             }
         } catch (InternalError pageFault) {
             // So the JVM reports a mapped page that the disk could not deliver.
+        } finally {
+            mapping.readLock().unlock();
         }
-        LOG.warn("Block {} of {} is damaged, and is fetched again", block, file);
+        LOG.warn("Block {} of {} is damaged or gone, and is fetched again", block, file);
         return buffer.copyOf(MemorySegment.ofArray(fetch(block)));
     }
 
@@ -151,7 +159,17 @@ final class BlockFile implements AutoCloseable {
     private byte[] fetch(int block) {
         try {
             byte[] bytes = gateway.answer(ObjectCodec.pack(new GatewayCall.Fetch(metadata.digest(), block)));
-            write(block, ByteBuffer.wrap(bytes));
+            if (bytes.length != inPlace(block).byteSize() || !matches(ByteBuffer.wrap(bytes), block)) {
+                throw new IOException("the gateway's block " + block + " of " + file + " is damaged");
+            }
+            mapping.readLock().lock();
+            try {
+                if (arena.scope().isAlive()) {
+                    write(block, ByteBuffer.wrap(bytes));
+                }
+            } finally {
+                mapping.readLock().unlock();
+            }
             return bytes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -159,9 +177,6 @@ final class BlockFile implements AutoCloseable {
     }
 
     private void write(int block, ByteBuffer bytes) throws IOException {
-        if (bytes.remaining() != inPlace(block).byteSize() || !matches(bytes, block)) {
-            throw new IOException("the gateway's block " + block + " of " + file + " is damaged");
-        }
         try (var _ = watch.begin();
                 FileChannel channel = FileChannel.open(file, WRITE)) {
             while (bytes.hasRemaining()) {
@@ -198,6 +213,17 @@ final class BlockFile implements AutoCloseable {
 
     private long rowBytes() {
         return (long) cols * Double.BYTES;
+    }
+
+    /** The cells would outlast the file's name for as long as it is mapped. A late reader gets the gateway's. */
+    void unmap() {
+        mapping.writeLock().lock();
+        try {
+            close();
+            arena.close();
+        } finally {
+            mapping.writeLock().unlock();
+        }
     }
 
     @Override

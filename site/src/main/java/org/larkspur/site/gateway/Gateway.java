@@ -64,8 +64,13 @@ public final class Gateway implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = new AwakeClock(scheduler);
         this.peers = new UnreachedPeers(clock);
-        this.status =
-                new SiteStatus(store, log, evaluator, new MissingLine(markFolder), new ProvisionalStore(markFolder));
+        this.status = new SiteStatus(
+                store,
+                log,
+                evaluator,
+                new MissingLine(markFolder),
+                new ProvisionalStore(markFolder),
+                new LedgerWitness(markFolder));
         ServedJobs served = new ServedJobs(markFolder);
         this.attempts =
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
@@ -128,6 +133,7 @@ public final class Gateway implements AutoCloseable {
         calls.values().forEach(call -> call.session().close());
         stopDialling.run();
         attempts.closeAll();
+        status.ledger().close();
         joins.ifPresent(MaskedExchange::close);
     }
 
@@ -136,6 +142,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         clock.tick();
+        attempts.served().retry();
         if (isConnected()) {
             admittedAt = clock.nanos();
         }

@@ -45,9 +45,13 @@ public final class LedgerConfirmations {
         notifyAll();
     }
 
+    synchronized boolean has(DataVersion version) {
+        return recordedVersion.equals(Optional.of(version));
+    }
+
     /** @return whether the ledger has that version by then */
     public boolean await(DataVersion version, Duration time) throws InterruptedIOException {
-        return awaitUntil(() -> recordedVersion.equals(Optional.of(version)), time);
+        return awaitUntil(() -> has(version), time);
     }
 
     /** Returns once the site may serve these datasets. The proposal stands until {@link #endProposal}, even if this throws. */
@@ -82,7 +86,10 @@ public final class LedgerConfirmations {
     /** A proposal ends after its version is current, so what this gives has a new dataset in one or the other. */
     synchronized SiteStore.Current describe(Versions versions) {
         Versions.Numbered current = versions.numbered();
-        return new SiteStore.Current(current.snapshot(), new PublicationState(current.number(), proposal, proposed));
+        return new SiteStore.Current(
+                current.snapshot(),
+                new PublicationState(
+                        current.publication().number(), current.publication().schemas(), proposal, proposed));
     }
 
     private synchronized boolean awaitUntil(BooleanSupplier condition, Duration time) throws InterruptedIOException {
