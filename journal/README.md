@@ -720,6 +720,9 @@ One entry for each bug, under its id.
 | [2018](2018-G18-an-old-log-segment-stayed-in-one-copy.md) | G18: An old segment of the boundary log that was deleted from one copy was not restored |
 | [2060](2060-N9-a-failed-checkpoint-counts-as-durable.md) | N9: a checkpoint that failed was reported as durable |
 | [2061](2061-G2-five-finds-in-the-fix.md) | G2: five finds in the fixes of G2 and I3 |
+| [2062](2062-L1-what-spoiled-ledgers-cannot-give-back.md) | L1: what ledgers that an earlier release spoiled cannot give back |
+| [2063](2063-G-leads-that-had-only-been-read.md) | G: the leads that had been seen once, or only read |
+| [2064](2064-G2-an-old-mark-disk-at-the-upgrade.md) | G2: at its first start after the upgrade, a site with an old or lost mark disk deleted a confirmed append |
 | [2071](2071-one-restored-coordinator-keeps-its-mark-of-loss.md) | A coordinator that alone was restored kept its mark of a lost history |
 | [2101](2101-E1-a-moved-pivot-rounds-a-small-group-away.md) | E1: a moved pivot rounded a small group's sum away |
 | [2102](2102-E2-past-its-limits-the-range-check-is-off.md) | E2: past its limits the range check was off, and the job completed |
@@ -728,9 +731,12 @@ One entry for each bug, under its id.
 | [2105](2105-E5-joined-rows-lie-by-chance.md) | E5: where a joined value lay changed with a restart |
 | [2106](2106-E6-a-kept-product-hides-its-cancellation.md) | E6: a product with a kept X'X hid its cancellation |
 | [2107](2107-E7-cov-takes-weights-of-another-shape.md) | E7: `cov` took weights of another shape |
+| [2108](2108-E8-a-masked-product-rounds-equal-cells-alike.md) | E8: A masked product rounded equal cells alike |
 | [2150](2150-A3-whole-cells-are-confirmed-together.md) | A3: a whole cell was refused for the sake of another |
 | [2151](2151-A1-a-zero-in-a-large-table.md) | A1: a zero in a table of over 4,096 cells was taken for exact |
-| [2152](2152-A2-a-cap-in-a-later-loop.md) | A2: a later loop capped a result that had few digits |
+| [2152](2152-A2-a-cap-in-a-later-loop.md) | A2: a later or outer loop capped a result that had few digits |
+| [2153](2153-R10-a-zero-across-sites-hid-a-balance.md) | R10: a zero across sites hid a balance that had rounded |
+| [2154](2154-R7-ties-under-the-narrowed-rule.md) | R7: ties were held only to NumPy in any order of the rows |
 | [2201](2201-C1-gaps-are-filled-with-the-maximum.md) | C1: Gaps were filled with a column's largest value |
 | [2202](2202-C2-a-ratios-bins-count-other-rows.md) | C2: The bins of a ratio counted other rows than they held |
 | [2203](2203-C3-a-one-hot-fit-merges-a-large-level.md) | C3: A one-hot fit merged a large level |
@@ -766,6 +772,8 @@ One entry for each bug, under its id.
 | [2314](2314-I14-part-10-comes-before-part-2.md) | I14: `part-10` was read before `part-2` |
 | [2315](2315-I15-a-repeated-append-after-a-correction.md) | I15: an append that was repeated after a correction or an erasure doubled its rows |
 | [2316](2316-I16-an-interrupted-append-reads-half-a-file.md) | I16: an interrupted append read a file that was being exported again |
+| [2350](2350-round-trips-of-drawn-tables.md) | Round trips of drawn tables |
+| [2351](2351-L16-a-subtotal-that-chance-explains.md) | L16: a subtotal of a few round amounts is imported as a loan |
 | [2401](2401-X1-class-weights-are-a-free-threshold.md) | X1: class weights were a free threshold in any numeric column |
 | [2402](2402-X2-own-files-met-any-script.md) | X2: A local cluster let any script read the user's own files |
 | [2403](2403-X3-fewer-rows-than-columns.md) | X3: X'X of fewer rows than columns gave every row's income |
@@ -775,6 +783,7 @@ One entry for each bug, under its id.
 | [2407](2407-X7-columns-that-nearly-coincide.md) | X7: two groupings, columns or segments that nearly coincide gave a whole row |
 | [2408](2408-X8-a-standard-amount-gives-its-exception.md) | X8: an amount that is mostly one standard value gave its one exception |
 | [2409](2409-X9-named-sites-steer-an-approved-script.md) | X9: any analyst could steer an approved fit by naming its sites |
+| [2410](2410-X10-an-erased-borrowers-rare-value-stays.md) | X10: an erased borrower's rare value stayed in the stored schema |
 | [2411](2411-X11-repeats-defeat-an-erasure.md) | X11: repeats kept an erased borrower on the disks, and in answers |
 | [2450](2450-every-sum-is-judged-in-each-part.md) | Every sum is judged in each part |
 | [2451](2451-a-refresh-gives-away-the-borrower-who-left.md) | A monthly refresh gave away the one borrower who had left |
@@ -784,26 +793,58 @@ One entry for each bug, under its id.
 | [2455](2455-a-standard-amount-by-two-more-routes.md) | A standard amount still gives its one exception, by two routes |
 | [2456](2456-a-probe-refused-for-another-sites-rows.md) | A probe of one lender was refused for another's rows, and the fixed fill moved |
 | [2457](2457-a-thin-batch-refuses-last-years-cohort.md) | Ten defaults in a new month stop default models, even of last year |
+| [2501](2501-T1-a-leader-without-sites-keeps-the-lead.md) | T1: A leader that has lost its links to the sites keeps the lead |
+| [2502](2502-T2-a-link-that-drops-large-packets-hangs-jobs.md) | T2: A link that drops large packets hangs jobs, with every health check green |
+| [2503](2503-T3-a-computed-name-needs-every-site.md) | T3: A script that computes a dataset's name needs every site |
 | [2504](2504-T4-a-revoked-coordinator-stops-python.md) | T4: One revoked or expired coordinator stopped every Python client |
 | [2505](2505-T5-a-bad-sector-stops-a-coordinator.md) | T5: one unreadable sector, or one bit of a header, stopped a coordinator for good |
 | [2506](2506-T6-an-emptied-follower-is-never-refilled.md) | T6: an emptied follower was never refilled by a leader with a damaged database |
 | [2507](2507-T7-a-site-stays-down-and-names-no-file.md) | T7: a site stayed down, and its error named no file |
+| [2508](2508-T8-an-append-exhausts-the-heap.md) | T8: an append to a very wide table exhausted the site's heap |
 | [2509](2509-T9-no-start-without-the-log-after-a-busy-crash.md) | T9: a lone coordinator that was killed while busy did not start without its log |
 | [2510](2510-T10-a-flipped-key-fails-joins.md) | T10: one flipped bit at a partner failed joins with KEY_MISMATCH |
 | [2511](2511-T11-too-many-columns-are-refused-slowly.md) | T11: a file of 200,000 columns was not refused within 75 s |
 | [2512](2512-T12-loops-that-update-x-filled-the-heap.md) | T12: Short loops that update X filled the coordinator's heap |
+| [2513](2513-T13-many-waiting-jobs-fail-late.md) | T13: Of thousands of jobs that wait for a lost site, many fail late |
 | [2514](2514-T14-a-restart-stranded-requests.md) | T14: A request that arrived as a coordinator restarted itself got no answer |
 | [2515](2515-T15-the-heaps-limit-is-called-instability.md) | T15: the heap's limit was called instability |
 | [2516](2516-T16-an-old-policy-comes-back-from-the-ledger.md) | T16: a site's old policy came back from the ledger, and refused a job |
 | [2517](2517-T17-a-later-lender-fails-a-resumed-job.md) | T17: a resumed job was denied once a second lender had published its dataset |
 | [2518](2518-T18-waiting-jobs-keep-their-room.md) | T18: Jobs that wait for a lost site keep their room at the others |
 | [2519](2519-T19-a-revocation-from-the-future.md) | T19: A revocation made under a fast clock shut out sites that were not revoked |
+| [2525](2525-T25-a-costly-pass-holds-every-scan-thread.md) | T25: One wide job's thorough check held every scan thread, and outlasted its cancel |
+| [2526](2526-T26-kept-recipes-fill-a-guarded-sites-heap.md) | T26: Loops that carry a vector filled the heap of every site that needs approvals |
+| [2550](2550-a-restart-could-wait-for-ever.md) | A restart within the process could wait for ever |
 | [2601](2601-M1-a-cancel-hit-another-job.md) | M1: An operator's Cancel ended another analyst's job |
 | [2602](2602-M2-the-console-showed-what-was-not-so.md) | M2: The console showed what was not so |
 | [2603](2603-M3-unverified-addresses-signed-in.md) | M3: An ID token with an unverified address was admitted |
 | [2604](2604-M4-masked-lines-say-any-script.md) | M4: at a site with approvals, the log said that masked releases were made under "any script" |
 | [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
 | [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
+| [2607](2607-M7-kept-versions-fill-the-workers.md) | M7: Kept versions filled the workers, and deleted blocks stayed there |
+| [2609](2609-M9-an-upgrade-refuses-a-request-sent-again.md) | M9: After an upgrade, a call of the library that was sent again got 409 |
+| [2610](2610-M10-an-upgrade-under-running-nodes-admits-nothing.md) | M10: `cluster up` on a cluster that still ran the earlier release left it admitting nothing |
+| [2702](2702-K2-plain-numbers-in-two-currencies.md) | K2: plain numbers in different currencies are added |
+| [2704](2704-K4-repeated-terms-round-one-way.md) | K4: the roundings of repeated terms exceeded the estimate |
+| [2705](2705-K5-a-lone-coordinator-has-one-disk.md) | K5: a lone coordinator loses its results with its only disk |
+| [2708](2708-K8-a-restart-reads-every-block.md) | K8: a restarted site read every block before it served |
+| [2711](2711-K11-the-check-lapsed-behind-its-limits.md) | K11: behind its limits the check was weaker, and did not say so |
+| [2712](2712-K12-printed-text-and-small-cells.md) | K12: printed text and small cells are not checked |
+| [2713](2713-K13-a-bound-leaves-out-digits-that-all-engines-lose.md) | K13: a bound leaves out the digits that all engines lose |
+| [2716](2716-K16-headings-and-other-silent-imports.md) | K16: headings, keyed subtotals, months and `NA` were imported in silence |
+| [2717](2717-K17-rows-and-columns-vanish-unasked.md) | K17: a publication dropped rows and columns without its owner's word |
+| [2718](2718-K18-the-auc-of-a-score-that-hardly-varies.md) | K18: The AUC of a score that hardly varies was far off |
+| [2719](2719-K19-the-clients-statistics-stood-in-for-others.md) | K19: Some of the client's statistics stood in for others |
+| [2723](2723-K23-a-job-on-a-full-disk-cannot-be-repeated.md) | K23: a job that began on a full disk could not be repeated |
+| [2725](2725-K25-an-archive-loses-a-segment-unnoticed.md) | K25: only an audit noticed a segment that an archive had lost |
+| [2727](2727-K27-both-copies-of-a-segment-are-lost.md) | K27: a site does not start once both copies of a segment are lost |
+| [2728](2728-K28-a-repeated-append-could-only-fail.md) | K28: a repeated append without keys could only fail |
+| [2740](2740-K40-suspended-jobs-fail-late-on-a-broken-link.md) | K40: Jobs that wait on a broken link between two sites fail late if all are suspended |
+| [2742](2742-K42-a-low-priority-waits-for-ever.md) | K42: A job of low priority can wait for ever |
+| [2746](2746-K46-a-suspended-job-loses-its-versions.md) | K46: A job that is suspended while a new leader pins it again loses its versions |
+| [2747](2747-K47-honest-files-that-are-refused.md) | K47: some honest files are refused |
+| [2749](2749-K49-aggregates-in-another-order-were-mispaired.md) | K49: aggregates that a run asked in another order were mispaired |
+| [2754](2754-K54-a-loops-test-was-answered-two-ways.md) | K54: a run answered one test in two ways |
 | [2800](2800-the-record-against-the-promises.md) | The record of 200 analysts against the promises |
 | [2801](2801-seven-finds-against-the-import-and-the-library.md) | Seven finds against the fixes of the import and the library |
 | [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |

@@ -1,5 +1,7 @@
 """Fits that are easy to get wrong: under weights, along a dependence, without a Hessian, or with scores far in a tail."""
 
+from contextlib import suppress
+
 import larkspur
 import numpy as np
 import pandas as pd
@@ -11,6 +13,7 @@ from scipy.special import expit, log_ndtr
 from scipy.stats import norm
 
 from ...harness.cluster import running_cluster
+from ..known.marks import known_issue
 from .ranking import assert_ranks
 
 ROWS = 8000
@@ -188,6 +191,13 @@ def test_a_total_of_millions_that_is_off_by_a_cent_is_not_taken_for_exact(client
     assert total == pytest.approx(sum(parts), rel=1e-6, abs=0)
     with pytest.raises(errors.NumericallyUnstable):
         kind(client=client).fit("loans", "y", ["reported", "assets", "stock"])
+
+
+@known_issue("K19: a dependence that holds to nine digits is taken for exact", symptom="the shares of an exact total")
+def test_nor_is_one_that_is_off_in_its_tenth_digit(client):
+    with suppress(errors.NumericallyUnstable):
+        total, *parts = Ridge(client=client).fit("loans", "t", ["gross + y / 1e7", "net", "interest"]).coef_
+        assert total != pytest.approx(sum(parts), rel=1e-6, abs=0), "these are the shares of an exact total"
 
 
 def test_a_column_that_varies_only_in_rows_of_weight_0_is_held_at_0(client):
