@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pandas as pd
 
+from ...faults import parquet
 from ...harness.cluster import Cluster, running_cluster
 
 SITE = "north"
@@ -17,9 +17,8 @@ SMALL_JOB = 'write(sum(read("small") * $k), "total")'
 
 
 def write_table(path: Path, rows: int, columns: int) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    cells = np.random.default_rng(1).normal(size=(rows, columns))
-    pd.DataFrame(cells, columns=[f"c{column}" for column in range(columns)]).to_parquet(path, index=False)
+    cells = np.random.default_rng(1).normal(size=(9973, columns))
+    parquet.write(path, np.arange(rows), cells, np.arange(rows) % len(cells))
 
 
 def drop_from_page_cache(folder: Path) -> None:
@@ -35,7 +34,8 @@ def restart(cluster: Cluster, trial: int) -> tuple[float, float]:
     drop_from_page_cache(cluster.folder)
     began = time.monotonic()
     cluster.command("start", SITE)
-    cluster.run(SMALL_JOB, {"k": trial + 2})
+    outcome = cluster.run(SMALL_JOB, {"k": trial + 2})
+    assert outcome.outputs, outcome
     seconds = time.monotonic() - began
     counters = Path(f"/proc/{cluster.nodes[SITE]['pid']}/io").read_text().split()
     return seconds, int(counters[counters.index("rchar:") + 1]) / 1e6
