@@ -38,7 +38,7 @@ def _loans():
     )
     loans["bad"] = 1 * (random.random(ROWS) < loans.risk)
     loans["late"] = loans.bad * (loans.job != "retired") * (loans.grade > 1)
-    loans["bonus"] = loans.income.mask((loans.job == "retired") | (loans.job == "self") & (random.random(ROWS) < 0.3))
+    loans["bonus"] = (loans.income / 8).mask((loans.job == "retired") | (loans.job == "self") & (random.random(ROWS) < 0.3))
     loans["status"] = loans.bad.map({0: "good", 1: "bad"}).mask(south & (loans.term == "short"))
     for number in range(3):
         loans[f"score{number}"] = (loans.risk + random.normal(0, 0.02, ROWS)).round(5)

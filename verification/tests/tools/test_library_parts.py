@@ -9,6 +9,7 @@ import pytest
 from numpy.testing import assert_allclose
 
 from ...harness.cluster import running_cluster
+from .books import cluster_of
 from .test_library import POLICY, assert_matches_statsmodels
 
 ROWS, NEW = 12000, 1000
@@ -142,3 +143,14 @@ def test_a_scorecard_is_right_after_each_of_twelve_appends(cluster, tmp_path):
         served = pd.concat([served, new])
         assert_matches_statsmodels(model.fit("loans", "bad", ["debt", "home"]), served)
         assert model.coef_.size == 2
+
+
+def test_a_lenders_sums_for_two_sets_of_lenders_differ_by_no_few_rows(tmp_path):
+    books = {"north": LOANS[:5000], "south": LOANS[5000:10000], "west": LOANS[10000:]}
+    args = {"data": "loans", "columns": "income", "by": "debt", "bins": 1000}
+    with cluster_of(tmp_path, books, SEGMENTED) as cluster:
+        tables = [cluster.run("library:means", args, sites=["north", other], timeout=90) for other in ("south", "west")]
+
+    edges = {edge for table in tables for edge in np.split(table.outputs["bins"], 2)[0][:-1, 1]}
+    few = [rows for rows in rows_between(edges, books["north"]) if 0 < rows < 50]
+    assert not few, f"north's sums give the total income of {len(few)} sets of under 50 rows"

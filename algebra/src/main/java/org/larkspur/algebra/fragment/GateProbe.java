@@ -18,7 +18,9 @@ public final class GateProbe {
     public enum Reach {
         /** In each part by which it would judge their count. */
         COHORT,
-        /** In each part by which it would judge any sum of the job. */
+        /** The same, and it must allow the bin's edges, or its choice of levels. */
+        BIN,
+        /** As for a bin, in each part by which it would judge any sum of the job. */
         JOB,
         /** Only among all its rows. */
         SITE
@@ -32,6 +34,7 @@ public final class GateProbe {
             case COHORT -> MARK;
             case JOB -> 2 * MARK;
             case SITE -> 3 * MARK;
+            case BIN -> 4 * MARK;
         };
     }
 

@@ -36,8 +36,12 @@ public enum Refusal implements Answer {
             "Merge rare categories, or leave the column out."),
     NEAR_COPY(
             ErrorCode.TOO_FEW_ROWS,
-            "a column says what an earlier one says in all but a few rows",
-            "Use the earlier column, or leave that site out. 'larkspur publish' names both to the site's owner, who can make them agree or publish only one."),
+            "a column says what an earlier one says, or has its gaps, in all but a few rows of the site, or of a segment, a bin or a batch",
+            "Use the earlier column, or wider bins and no 'where', or leave that site out. Its owner can make the two agree, or publish only one."),
+    CLOSE_BINS(
+            ErrorCode.TOO_FEW_ROWS,
+            "a bin of this aggregate could differ from another job's by only a few rows",
+            "Prepare or fit the model again, so that it gets bins that this site allows."),
     FEW_ROWS_IN_PAIR(
             ErrorCode.TOO_FEW_ROWS,
             "a cell of this aggregate mixes an amount that is often 0 with a column that shares only a few rows with it",

@@ -14,7 +14,28 @@ public record Curve(Kind kind, Formula base) {
         LOG_OF_ONE_MORE,
         ROOT,
         SQUARE,
-        INVERSE
+        INVERSE;
+
+        public double of(double base) {
+            return switch (this) {
+                case NONE -> base;
+                case LOG -> Math.log(base);
+                case LOG_OF_ONE_MORE -> Math.log(1 + base);
+                case ROOT -> Math.sqrt(base);
+                case SQUARE -> base * base;
+                case INVERSE -> 1 / base;
+            };
+        }
+
+        public double inverseOf(double image) {
+            return switch (this) {
+                case NONE, INVERSE -> of(image);
+                case LOG -> Math.exp(image);
+                case LOG_OF_ONE_MORE -> Math.expm1(image);
+                case ROOT -> SQUARE.of(image);
+                case SQUARE -> ROOT.of(image);
+            };
+        }
     }
 
     /** It looks through {@code finite}. Any other formula is its own base. */

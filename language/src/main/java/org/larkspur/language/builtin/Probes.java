@@ -21,7 +21,7 @@ final class Probes {
     private Probes() {}
 
     static void defineIn(Library library) {
-        library.define("probe", "X, perPart?", Probes::probe);
+        library.define("probe", "X, perPart?, bins?", Probes::probe);
     }
 
     private static Value probe(Call call) {
@@ -29,7 +29,7 @@ final class Probes {
         long perPart = call.has("perPart") ? call.size("perPart") : 1;
         GateProbe.Reach reach = switch (Long.signum(perPart - 1)) {
             case -1 -> GateProbe.Reach.SITE;
-            case 0 -> GateProbe.Reach.COHORT;
+            case 0 -> call.flag("bins", false) ? GateProbe.Reach.BIN : GateProbe.Reach.COHORT;
             default -> GateProbe.Reach.JOB;
         };
         int width = (int) graph.need(Shapes.width(graph, call.value("X"))).get(0, 0);

@@ -102,7 +102,11 @@ public final class Approvals {
             return (fragment, mustBeOpen) -> objectionTo(approved, fragment, mustBeOpen);
         } else if (procedures.containsKey(script)) {
             return ArgumentRules.screen(
-                    procedures.get(script), call.orElseThrow().args(), policy, admittedAmong(holdings));
+                    procedures.get(script),
+                    LIBRARY.containsKey(script),
+                    call.orElseThrow().args(),
+                    policy,
+                    admittedAmong(holdings));
         }
         return new Screen.Shut(LIBRARY.containsKey(script) ? Refusal.UNAPPROVED_LIBRARY : Refusal.NOT_ADMITTED);
     }

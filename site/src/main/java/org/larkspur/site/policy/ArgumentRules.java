@@ -47,6 +47,7 @@ final class ArgumentRules {
     private final Set<RowExpr> cohort = new HashSet<>();
     private final Set<Probe> probes = new LinkedHashSet<>();
     private final ColumnUses uses = new ColumnUses();
+    private final Splits splits = new Splits();
 
     private ArgumentRules(SitePolicy policy, List<Holding> holdings, String data) {
         this.policy = policy;
@@ -56,7 +57,12 @@ final class ArgumentRules {
         this.segments = new Segments(policy, holdings, true);
     }
 
-    static Screen screen(Signature signature, Map<String, Object> args, SitePolicy policy, List<Holding> holdings) {
+    static Screen screen(
+            Signature signature,
+            boolean ofTheLibrary,
+            Map<String, Object> args,
+            SitePolicy policy,
+            List<Holding> holdings) {
         ArgumentRules rules = new ArgumentRules(policy, holdings, String.valueOf(args.get(Signature.DATA)));
         try {
             Map<Parameter, Object> given = signature.match(args);
@@ -74,7 +80,8 @@ final class ArgumentRules {
                 rules.conditions,
                 rules.cohort,
                 List.copyOf(rules.probes),
-                rules.uses.rarities(!signature.guardsPairs()));
+                rules.uses.rarities(!signature.guardsPairs()),
+                Optional.of(rules.splits).filter(_ -> ofTheLibrary));
     }
 
     private void judge(Parameter parameter, Object value) {
@@ -142,6 +149,11 @@ final class ArgumentRules {
         for (Variable variable : names.all(formula)) {
             Denial.unless(variable.isStored() || isDerivable(formula), Refusal.UNDECLARED_COLUMN);
             columns.add(variable.recipe());
+            Curve curve = Curve.of(formula);
+            if (curve.kind() != Curve.Kind.NONE) {
+                splits.noteCurve(
+                        variable.recipe(), curve.kind(), names.one(curve.base()).recipe());
+            }
             if (variable.isStored()) {
                 uses.asStored(variable);
             }
@@ -295,6 +307,7 @@ final class ArgumentRules {
         } catch (LarkspurException _) {
             return false;
         }
+        splits.trust(names.one(given).recipe());
         RowExpr declared = owners.one(unwrapped(listed)).recipe();
         RowExpr asked = names.one(unwrapped(given)).recipe();
         if (!declared.equals(asked)) {

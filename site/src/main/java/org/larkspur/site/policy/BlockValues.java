@@ -2,24 +2,31 @@ package org.larkspur.site.policy;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 
 /** The values of some recipes in one block of rows. */
 final class BlockValues {
     private final Map<RowExpr, Matrix> values;
+    private final Function<List<RowExpr>, Map<RowExpr, Matrix>> evaluate;
     private final int rows;
     private final Map<Parts, int[]> partsOfRows = new HashMap<>();
     private final Map<RowExpr, BitSet> nonZero = new HashMap<>();
 
-    BlockValues(Map<RowExpr, Matrix> values, int rows) {
-        this.values = values;
+    /** @param recipes are evaluated together, and any other when it is asked for */
+    BlockValues(List<RowExpr> recipes, Function<List<RowExpr>, Map<RowExpr, Matrix>> evaluate, int rows) {
+        this.evaluate = evaluate;
+        this.values = evaluate.apply(recipes);
         this.rows = rows;
     }
 
     double[] cellsOf(RowExpr recipe) {
-        return values.get(recipe).values();
+        return values.computeIfAbsent(
+                        recipe, _ -> evaluate.apply(List.of(recipe)).get(recipe))
+                .values();
     }
 
     int[] partsAmong(Parts parts) {

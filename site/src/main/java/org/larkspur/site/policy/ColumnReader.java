@@ -58,11 +58,13 @@ final class ColumnReader implements AutoCloseable {
     BlockValues values(List<RowExpr> recipes, Snapshot snapshot, Table table, int index) {
         int rows = rowsOf(table, index);
         return new BlockValues(
-                PlainEvaluator.values(recipes, ColumnReader::isRead, step -> read(step, snapshot, table, index), rows),
+                recipes,
+                some -> PlainEvaluator.values(
+                        some, ColumnReader::isRead, step -> read(step, snapshot, table, index), rows),
                 rows);
     }
 
-    private static boolean isRead(RowExpr step) {
+    static boolean isRead(RowExpr step) {
         return switch (step.op()) {
             case RowOp.Source _, RowOp.HeldBy _, RowOp.RandomFold _ -> true;
             default -> step.op() instanceof RowOp.Select && step.input(0).op() instanceof RowOp.Source;

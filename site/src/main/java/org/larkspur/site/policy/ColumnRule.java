@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.PartRules;
@@ -19,17 +21,29 @@ import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 /** Refuses a sum of stored columns that differ, or meet, in only a few of the site's rows. */
-record ColumnRule(Snapshot snapshot, Segments segments, PartRules rules, Function<Table, PartCounts> counts) {
-    /** @param filters those of its cohort that are no declared segments */
-    boolean readsNearCopy(Fragment fragment, List<RowExpr> filters) {
+final class ColumnRule {
+    private final Snapshot snapshot;
+    private final Segments segments;
+    private final PartRules rules;
+    private final Function<Table, PartCounts> counts;
+    private final Map<DatasetName, List<StoredColumn>> inOrder = new HashMap<>();
+    private final Map<StoredColumn, RowExpr> recipes = new HashMap<>();
+    private final Map<StoredColumn, List<RowExpr>> amountsBefore = new HashMap<>();
+
+    ColumnRule(Snapshot snapshot, Segments segments, PartRules rules, Function<Table, PartCounts> counts) {
+        this.snapshot = snapshot;
+        this.segments = segments;
+        this.rules = rules;
+        this.counts = counts;
+    }
+
+    /** @param roots its operands, and those of its filters that are no declared segments */
+    boolean readsNearCopy(Fragment fragment, List<RecipeColumn> roots) {
         Table first = firstBeside(fragment);
         Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
         if (copies.isEmpty()) {
             return false;
         }
-        List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
-                .flatMap(RecipeColumn::allOf)
-                .toList();
         return !Collections.disjoint(copies, storedAmong(RecipeColumn.beneath(roots, _ -> false)));
     }
 
@@ -65,6 +79,33 @@ record ColumnRule(Snapshot snapshot, Segments segments, PartRules rules, Functio
         return counts.apply(table).isAmount(table, column.index());
     }
 
+    /** The numbers that an amount must not nearly repeat in any part. Of two such columns, the earlier may be summed. */
+    List<RowExpr> amountsBefore(StoredColumn column) {
+        return amountsBefore.computeIfAbsent(
+                column,
+                _ -> (isAmount(column) ? before(column) : Stream.<StoredColumn>empty())
+                        .filter(other ->
+                                !Segments.hasLevels(other.declarationIn(snapshot)) && !other.isFlagIn(snapshot))
+                        .map(other -> recipes.computeIfAbsent(other, StoredColumn::recipe))
+                        .toList());
+    }
+
+    /** Likewise the tests for gaps that a test for the gaps of these columns must not nearly repeat. */
+    List<RowExpr> gapsBefore(List<StoredColumn> columns) {
+        return columns.stream()
+                .flatMap(this::before)
+                .filter(other -> other.gapsIn(snapshot) >= rules.threshold())
+                .distinct()
+                .sorted()
+                .map(other -> other.recipe().map(UnaryOp.IS_NAN))
+                .toList();
+    }
+
+    private Stream<StoredColumn> before(StoredColumn column) {
+        return inOrder.computeIfAbsent(column.dataset(), segments::columnsBeside).stream()
+                .takeWhile(other -> !other.equals(column));
+    }
+
     private Set<Set<StoredColumn>> findRarePairs(Table table) {
         List<StoredColumn> sparse = segments.columnsBeside(table.holding().dataset()).stream()
                 .filter(column -> column.hasZerosIn(snapshot))
@@ -75,7 +116,8 @@ record ColumnRule(Snapshot snapshot, Segments segments, PartRules rules, Functio
                 .forEach(amount -> sparse.stream()
                         .filter(other -> !other.equals(amount))
                         .forEach(other -> sets.put(SummedSet.where(Set.of(amount.recipe(), other.recipe())), 0L)));
-        Division whole = new Division(snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, new TreeSet<>(), List.of());
+        Division whole = new Division(
+                snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, table.rows(), new TreeSet<>(), List.of());
         return counts.apply(table).thinAmong(sets, whole, rules, 1).keySet().stream()
                 .map(set -> set.recipes()
                         .flatMap(recipe -> StoredColumn.of(recipe).stream())

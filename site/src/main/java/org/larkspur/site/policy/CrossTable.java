@@ -3,7 +3,6 @@ package org.larkspur.site.policy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.gate.PartRules;
@@ -14,8 +13,8 @@ import org.larkspur.gate.PartRules;
  *
  * <p>Take two of the job's parts that differ in one column. A cohort that does not test this column takes or leaves both in each
  * combination of the other columns. So it differs from any cohort that has just one of the two by at least the smaller of their
- * counts there, added up over those combinations. That sum is their <i>overlap</i>. Two parts that overlap at all must be linked by
- * overlaps of enough rows.
+ * counts there, added up over those combinations. That sum is their <i>overlap</i>. Unless every combination has
+ * no rows or enough, all the parts must be linked by overlaps of enough rows.
  */
 final class CrossTable {
     /** Two parts that differ in one column. */
@@ -26,7 +25,7 @@ final class CrossTable {
     private final PartRules rules;
     private final int[] rows;
 
-    /** @param all has the columns and folds of {@code own}, and further columns */
+    /** @param all has the one column and the folds of {@code own}, and further columns */
     CrossTable(Parts own, Parts all, PartRules rules) {
         this.own = own;
         this.all = all;
@@ -40,27 +39,26 @@ final class CrossTable {
 
     /** A part that another column's segments tell from its neighbour, but for a few rows. */
     Optional<Integer> nearlySeparated() {
-        return own.starts().keySet().stream()
-                .flatMap(column -> {
-                    Map<Pair, Long> overlaps = overlapsAlong(column);
-                    IntUnaryOperator group = groupsLinkedBy(overlaps);
-                    return overlaps.keySet().stream()
-                            .filter(pair -> group.applyAsInt(pair.lower) != group.applyAsInt(pair.higher));
-                })
-                .map(Pair::lower)
-                .findFirst();
+        return IntStream.range(0, rows.length)
+                .filter(combination -> rules.isThin(rows[combination]))
+                .mapToObj(combination -> all.containing(combination, own))
+                .findFirst()
+                .filter(_ -> !linksAll());
     }
 
-    /** Whether any two of these parts that could overlap are linked, which no further row can undo. */
-    boolean linksAll(Set<Integer> parts) {
-        return own.starts().keySet().stream().allMatch(column -> {
-            IntUnaryOperator group = groupsLinkedBy(overlapsAlong(column));
-            return parts.stream().map(group::applyAsInt).distinct().count()
-                    == parts.stream()
-                            .map(part -> own.inFirstSegment(part, column))
-                            .distinct()
-                            .count();
-        });
+    /** Whether any two parts that have rows in the same folds are linked. */
+    boolean linksAll() {
+        StoredColumn column = own.starts().firstKey();
+        IntUnaryOperator group = groupsLinkedBy(overlapsAlong(column));
+        int[] parts = IntStream.range(0, rows.length)
+                .filter(combination -> rows[combination] > 0)
+                .map(combination -> all.containing(combination, own))
+                .toArray();
+        return IntStream.of(parts).map(group).distinct().count()
+                == IntStream.of(parts)
+                        .map(part -> own.inFirstSegment(part, column))
+                        .distinct()
+                        .count();
     }
 
     private Map<Pair, Long> overlapsAlong(StoredColumn column) {

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -18,6 +19,7 @@ import org.larkspur.site.store.Table;
  *
  * @param withAllSegments the parts, cut again by every other declared segment if they are cut by any
  * @param cohort the sum's own parts
+ * @param end where the last batch that has rows of the cohort ends. The sum is judged as it was in that version
  * @param batches the first row that is new since each earlier version
  * @param rewritten those of its datasets in which a version has dropped, changed or moved rows
  */
@@ -27,6 +29,7 @@ record Division(
         Parts parts,
         Parts withAllSegments,
         SummedSet cohort,
+        long end,
         NavigableSet<Long> batches,
         List<DatasetName> rewritten) {
     /** A test takes about 50 kB for a block. */
@@ -39,8 +42,33 @@ record Division(
         return !batches.isEmpty() || !rewritten.isEmpty();
     }
 
+    List<RowHistory> rewrites() {
+        return rewritten.stream()
+                .map(dataset -> snapshot.tables().get(dataset).history())
+                .toList();
+    }
+
     Division ofAllParts() {
-        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, batches, rewritten);
+        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, rewritten);
+    }
+
+    Division endingAt(long row) {
+        return new Division(
+                snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), rewritten);
+    }
+
+    /** Reads back to the cohort's last row, and gives the end of its batch. */
+    long findEnd() {
+        long last = 0;
+        try (ColumnReader reader = new ColumnReader()) {
+            for (int index = table.blocks() - 1; last == 0 && index >= batches.getFirst() / Table.BLOCK_ROWS; index--) {
+                int rows = reader.values(cohort.recipes().toList(), snapshot, table, index)
+                        .membersOf(cohort)
+                        .length();
+                last = rows == 0 ? 0 : (long) index * Table.BLOCK_ROWS + rows - 1;
+            }
+        }
+        return Objects.requireNonNullElse(batches.higher(last), end);
     }
 
     /**
@@ -52,13 +80,14 @@ record Division(
             return List.of(this);
         }
         return List.of(
-                new Division(snapshot, table, parts, withAllSegments, cohort, new TreeSet<>(), List.of()),
+                new Division(snapshot, table, parts, withAllSegments, cohort, end, new TreeSet<>(), List.of()),
                 new Division(
                         snapshot,
                         table,
                         parts.withoutFolds(),
                         withAllSegments.withoutFolds(),
                         cohort,
+                        end,
                         batches,
                         rewritten));
     }
@@ -67,7 +96,7 @@ record Division(
         return cohort.nameWithin(Lineage.of("division")
                 .add(parts.lineage())
                 .add(withAllSegments.lineage())
-                .add(batches + " " + rewritten)
+                .add(end + " " + batches + " " + rewritten)
                 .build());
     }
 
@@ -89,7 +118,7 @@ record Division(
 
     private void countAndClear(List<PartTally> open, int partsHeld) {
         try (ColumnReader reader = new ColumnReader()) {
-            for (int index = table.blocks() - 1; !open.isEmpty(); index--) {
+            for (int index = (int) ((end - 1) / Table.BLOCK_ROWS); !open.isEmpty(); index--) {
                 List<RowExpr> recipes = new ArrayList<>(withAllSegments.recipes());
                 recipes.addAll(cohort.nonZero());
                 open.forEach(tally -> tally.set().recipes().forEach(recipes::add));
@@ -99,16 +128,16 @@ record Division(
     }
 
     private void add(BlockValues block, long firstRow, List<PartTally> open, int partsHeld) {
-        for (long end = firstRow + block.rows(); end > firstRow; ) {
-            long start = Math.max(firstRow, Objects.requireNonNullElse(batches.lower(end), 0L));
+        for (long next = Math.min(end, firstRow + block.rows()); next > firstRow; ) {
+            long start = Math.max(firstRow, Objects.requireNonNullElse(batches.lower(next), 0L));
             for (PartTally tally : open) {
-                tally.add(block, firstRow, (int) (start - firstRow), (int) (end - firstRow));
+                tally.add(block, firstRow, (int) (start - firstRow), (int) (next - firstRow));
                 if (start == 0 || batches.contains(start)) {
                     tally.judge(start);
                 }
             }
             open.removeIf(tally -> tally.endsAt(start, partsHeld));
-            end = start;
+            next = start;
         }
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,9 +10,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -21,8 +24,10 @@ final class PartCounts {
     private static final int MOST_PARTS = 1 << 16;
     private static final int MOST_FINDINGS = 1 << 14;
 
-    /** A column with no more different values than this is a code or a count. */
+    /** A code or a count has no more different values than this, and all are whole numbers of up to two digits. */
     private static final int MOST_CODES = 12;
+
+    private static final int LARGEST_CODE = 99;
 
     /** Bounds the memory of the counts that are under way. */
     private static final Semaphore READERS =
@@ -36,6 +41,7 @@ final class PartCounts {
     private final Map<Question, Optional<PartTally.Thin>> findings = new ConcurrentHashMap<>();
     private final Map<Question, Set<StoredColumn>> nearCopies = new ConcurrentHashMap<>();
     private final Map<Question, Set<Set<StoredColumn>>> rarePairs = new ConcurrentHashMap<>();
+    private final Map<Question, Long> ends = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> amounts = new ConcurrentHashMap<>();
 
     /** Whether each part has no rows or so many, in all and since each earlier version. */
@@ -45,7 +51,7 @@ final class PartCounts {
         }
         return withRoom(censuses).computeIfAbsent(new Question(division.lineage(), least), _ -> {
             PartTally all = new PartTally(SummedSet.ALL, division, new PartRules(least), 0);
-            count(division, List.of(all), (int) division.parts().mostHeld(division.snapshot()));
+            read(() -> division.count(List.of(all), (int) division.parts().mostHeld(division.snapshot())));
             return new Census(all.partsWithRows(), all.thin());
         });
     }
@@ -64,13 +70,48 @@ final class PartCounts {
                             () -> open.put(question, new PartTally(set, division, rules, lowestRow)));
         });
         if (!open.isEmpty()) {
-            count(division, List.copyOf(open.values()), partsHeld);
+            read(() -> division.count(List.copyOf(open.values()), partsHeld));
         }
         open.forEach((question, tally) -> {
             withRoom(findings).put(question, tally.thin());
             tally.thin().ifPresent(place -> thin.put(tally.set(), place));
         });
         return thin;
+    }
+
+    /** Those of the splits that some part does not allow. */
+    Map<Split, PartTally.Thin> refusedAmong(Set<Split> splits, Division division, int threshold, int partsHeld) {
+        Lineage context = division.ofAllParts().lineage();
+        Function<Split, Question> questionOf = split -> new Question(
+                Lineage.of("split").add(context).add(split.lineage()).build(), threshold);
+        Map<Split, PartTally.Thin> refused = new HashMap<>();
+        Map<RowExpr, List<Split>> open = new HashMap<>();
+        for (Split split : splits) {
+            Optional.ofNullable(findings.get(questionOf.apply(split)))
+                    .ifPresentOrElse(
+                            known -> known.ifPresent(place -> refused.put(split, place)),
+                            () -> open.computeIfAbsent(split.variable(), _ -> new ArrayList<>())
+                                    .add(split));
+        }
+        open.values()
+                .forEach(own -> read(() -> {
+                    SplitTally tally = new SplitTally(own, division, threshold, partsHeld);
+                    for (Split split : own) {
+                        Optional<PartTally.Thin> found = tally.objectionTo(split);
+                        withRoom(findings).put(questionOf.apply(split), found);
+                        found.ifPresent(place -> refused.put(split, place));
+                    }
+                }));
+        return refused;
+    }
+
+    /** Without the batches that came after the cohort's last row. */
+    Division endingWithCohort(Division division) {
+        if (division.batches().isEmpty() || division.cohort().equals(SummedSet.ALL)) {
+            return division;
+        }
+        return division.endingAt(
+                withRoom(ends).computeIfAbsent(new Question(division.lineage(), 0), _ -> division.findEnd()));
     }
 
     /** The columns of the table's borrowers that nearly repeat an earlier one. */
@@ -95,17 +136,23 @@ final class PartCounts {
                     && !table.statistics(column).isFlag(table.rows())) {
                 ColumnReader.readWhile(table, List.of(column), cells -> {
                     DoubleStream.of(cells.get(column)).forEach(values::add);
-                    return values.size() <= MOST_CODES;
+                    return areCodes(values);
                 });
             }
-            return values.size() > MOST_CODES;
+            return !areCodes(values);
         });
     }
 
-    private static void count(Division division, List<PartTally> tallies, int partsHeld) {
+    private static boolean areCodes(Set<Double> values) {
+        return values.size() <= MOST_CODES
+                && values.stream()
+                        .allMatch(value -> value.isNaN() || (value % 1 == 0 && Math.abs(value) <= LARGEST_CODE));
+    }
+
+    private static void read(Runnable count) {
         READERS.acquireUninterruptibly();
         try {
-            division.count(tallies, partsHeld);
+            count.run();
         } finally {
             READERS.release();
         }

@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,10 +45,11 @@ final class PartJudge {
     private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
 
     /** The sets behind the fragment at one position of the step. */
-    private record Sum(int position, boolean isProbe, List<SummedSet> sets) {}
+    private record Sum(int position, boolean isProbe, List<SummedSet> sets, List<Split> splits) {}
 
     private final Snapshot snapshot;
     private final Segments segments;
+    private final Screen screen;
     private final PartRules rules;
     private final ColumnRule columns;
     private final Function<Table, PartCounts> counts;
@@ -60,19 +62,17 @@ final class PartJudge {
     private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
 
     PartJudge(
-            Snapshot snapshot,
-            Segments segments,
-            Optional<Set<RowExpr>> conditions,
-            PartRules rules,
-            Function<Table, PartCounts> counts) {
+            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts) {
         this.snapshot = snapshot;
         this.segments = segments;
         this.rules = rules;
         this.counts = counts;
         this.columns = new ColumnRule(snapshot, segments, rules, counts);
-        this.partsOfJob = conditions.map(all -> all.stream()
-                .flatMap(condition -> segments.cutBy(condition).stream())
-                .reduce(Parts.ONE, Parts::and));
+        this.screen = screen;
+        this.partsOfJob = screen.conditions()
+                .map(all -> all.stream()
+                        .flatMap(condition -> segments.cutBy(condition).stream())
+                        .reduce(Parts.ONE, Parts::and));
     }
 
     /**
@@ -109,13 +109,21 @@ final class PartJudge {
                 filters.stream().filter(filter -> cutBy(filter).isPresent()).collect(Collectors.toSet());
         filters.removeIf(filter -> cohort.contains(filter) || filter.op() instanceof RowOp.HeldBy);
         Parts own = cohort.stream().map(filter -> cutBy(filter).orElseThrow()).reduce(Parts.ONE, Parts::and);
-        Division finest = divisionOf(fragment, partsOfJob.orElse(own), Set.of());
-        Optional<PartTally.Thin> small = censusOf(finest).thin().filter(thin -> isDenied(finest, thin));
-        if (small.isPresent()) {
-            return Optional.of(small.get().isOfNewRows() ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
-        }
+        Division finest = divisionOf(
+                fragment,
+                partsOfJob.orElse(own),
+                Stream.concat(cohort.stream(), screen.cohort().stream()).toList());
         GateProbe.Reach reach = GateProbe.reachOf(fragment).orElse(GateProbe.Reach.COHORT);
-        Division division = divisionOf(fragment, reach == GateProbe.Reach.JOB ? finest.parts() : own, cohort);
+        Division division = reach == GateProbe.Reach.JOB ? finest : divisionOf(fragment, own, cohort);
+        for (Division each : List.of(finest, division)) {
+            Optional<PartTally.Thin> small = censusOf(each).thin().filter(thin -> isDenied(each, thin));
+            if (small.isPresent()) {
+                return Optional.of(small.get().isOfNewRows() ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
+            }
+        }
+        List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
+                .flatMap(RecipeColumn::allOf)
+                .toList();
         boolean isDivided = !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
         boolean isElsewhere = fragment.cohort().filters().stream()
@@ -123,29 +131,43 @@ final class PartJudge {
                         && !held.sites().contains(division.table().holding().site()));
         if (isElsewhere || confirmsBound(fragment, released, division.table())) {
             return Optional.empty();
-        } else if (columns.readsNearCopy(fragment, filters)) {
+        } else if (columns.readsNearCopy(fragment, roots)) {
             return Optional.of(Refusal.NEAR_COPY);
         } else if (partsOfJob.isEmpty() && columns.mixesRarePair(fragment)) {
             return Optional.of(Refusal.FEW_ROWS_IN_PAIR);
         } else if (reach == GateProbe.Reach.SITE
                 || (!isDivided
-                        && (GateProbe.is(fragment)
+                        && ((GateProbe.is(fragment) && reach == GateProbe.Reach.COHORT)
                                 || steps.stream().noneMatch(step -> step.op().isLogical())))) {
             return Optional.empty();
         }
-        Set<SummedSet> sets = new SummedSets(fragment, filters, snapshot, columns::isAmount).behind(released);
+        SummedSets summed = new SummedSets(fragment, filters, snapshot, columns);
+        Set<SummedSet> sets = summed.behind(released);
+        boolean onlyCounts = countsRows(fragment) && reach != GateProbe.Reach.JOB;
+        if (!onlyCounts) {
+            sets.addAll(summed.gapsBeneath(roots));
+        }
+        // No difference of two extremes gives a sum, so their edges matter only if a probe asks about them.
+        List<Split> splits = screen.splits()
+                .filter(_ -> !(fragment instanceof Fragment.Extremes) || reach != GateProbe.Reach.COHORT)
+                .map(reader -> reader.beneath(roots, snapshot, segments))
+                .orElse(List.of());
+        if (cannotBeRead(
+                RowExpr.inputsFirst(splits.stream().map(Split::variable).toList()))) {
+            return Optional.of(Refusal.TOO_LARGE);
+        }
         if (cannotBeRead(steps)
                 && sets.removeIf(
                         set -> cannotBeRead(RowExpr.inputsFirst(set.recipes().toList())))
                 && isDivided) {
             return Optional.of(Refusal.TOO_LARGE);
         }
-        for (Division each :
-                countsRows(fragment) && reach != GateProbe.Reach.JOB ? division.forCounts() : List.of(division)) {
+        for (Division each : onlyCounts ? division.forCounts() : List.of(division)) {
             List<SummedSet> counted = sets.stream()
                     .filter(set -> lowestRowOf(set, each) < each.table().rows())
                     .toList();
-            sums.computeIfAbsent(each, _ -> new ArrayList<>()).add(new Sum(position, GateProbe.is(fragment), counted));
+            sums.computeIfAbsent(each, _ -> new ArrayList<>())
+                    .add(new Sum(position, GateProbe.is(fragment), counted, splits));
         }
         return Optional.empty();
     }
@@ -164,17 +186,25 @@ final class PartJudge {
     private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {
         Map<SummedSet, Long> sets = new LinkedHashMap<>();
         sums.forEach(sum -> sum.sets.forEach(set -> sets.put(set, lowestRowOf(set, division))));
-        Map<SummedSet, PartTally.Thin> thin = counts.apply(division.table())
-                .thinAmong(
-                        sets, division, rules, censusOf(division.ofAllParts()).partsHeld());
+        PartCounts known = counts.apply(division.table());
+        int partsHeld = censusOf(division.ofAllParts()).partsHeld();
+        Map<SummedSet, PartTally.Thin> thin = known.thinAmong(sets, division, rules, partsHeld);
+        Map<Split, PartTally.Thin> refused = known.refusedAmong(
+                sums.stream().flatMap(sum -> sum.splits.stream()).collect(Collectors.toSet()),
+                division,
+                rules.threshold(),
+                partsHeld);
         Set<String> places = new TreeSet<>();
         for (Sum sum : sums) {
-            sum.sets.stream()
-                    .filter(thin::containsKey)
-                    .findFirst()
-                    .map(thin::get)
+            Optional<PartTally.Thin> ofSet =
+                    sum.sets.stream().filter(thin::containsKey).findFirst().map(thin::get);
+            Refusal undivided = ofSet.isPresent() ? Refusal.NEARLY_CONSTANT : Refusal.CLOSE_BINS;
+            ofSet.or(() -> sum.splits.stream()
+                            .filter(refused::containsKey)
+                            .findFirst()
+                            .map(refused::get))
                     .ifPresent(place -> {
-                        verdicts.set(sum.position, new Verdict.Refused(refusalOf(place, division)));
+                        verdicts.set(sum.position, new Verdict.Refused(refusalOf(place, division, undivided)));
                         if (!sum.isProbe) {
                             places.add(division.placeOf(place));
                         }
@@ -183,11 +213,13 @@ final class PartJudge {
         places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
     }
 
-    private static Refusal refusalOf(PartTally.Thin thin, Division division) {
-        if (thin.isOfNewRows()) {
+    private static Refusal refusalOf(PartTally.Thin thin, Division division, Refusal undivided) {
+        if (thin.isNearCopy()) {
+            return Refusal.NEAR_COPY;
+        } else if (thin.isOfNewRows()) {
             return Refusal.FEW_NEW_ROWS;
         }
-        return division.parts().equals(Parts.ONE) ? Refusal.NEARLY_CONSTANT : Refusal.FEW_ROWS_IN_SEGMENT;
+        return division.parts().equals(Parts.ONE) ? undivided : Refusal.FEW_ROWS_IN_SEGMENT;
     }
 
     /**
@@ -196,7 +228,7 @@ final class PartJudge {
      */
     private static long lowestRowOf(SummedSet set, Division division) {
         boolean isAmountInBin = set.summed().isPresent()
-                && set.nonZero().size() + set.zero().size() == 1
+                && set.nonZero().size() <= 1
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
         if (isAmountInBin
                 || !division.rewritten().isEmpty()
@@ -230,7 +262,7 @@ final class PartJudge {
         return thin.isOfNewRows() || !division.parts().equals(Parts.ONE);
     }
 
-    private Division divisionOf(Fragment fragment, Parts parts, Set<RowExpr> cohort) {
+    private Division divisionOf(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
         DatasetName base = fragment.cohort().base();
         Table table = snapshot.tables().get(base);
         SortedMap<DatasetName, RowHistory> histories = new TreeMap<>();
@@ -242,11 +274,24 @@ final class PartJudge {
                 .filter(row -> row > 0)
                 .collect(Collectors.toCollection(TreeSet::new));
         histories.values().removeIf(history -> history.witnesses().isEmpty());
-        Parts own = parts.within(
-                segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet()));
+        Set<DatasetName> beside =
+                segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet());
+        Parts own = parts.within(beside);
         Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
-        return new Division(
-                snapshot, table, own, all, SummedSet.where(cohort), batches, List.copyOf(histories.keySet()));
+        SummedSet taken = SummedSet.where(cohort.stream()
+                .filter(filter -> beside.containsAll(filter.datasets()))
+                .collect(Collectors.toSet()));
+        // Three cohorts that each test two of three columns can add up to one combination of all three.
+        return counts.apply(table)
+                .endingWithCohort(new Division(
+                        snapshot,
+                        table,
+                        own.starts().size() > 1 ? all : own,
+                        all,
+                        taken,
+                        table.rows(),
+                        batches,
+                        List.copyOf(histories.keySet())));
     }
 
     /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */

@@ -48,7 +48,7 @@ public final class PartRule {
         PartJudge judge = new PartJudge(
                 snapshot,
                 approvals.segmentsOf(snapshot.holdings()),
-                screen.conditions(),
+                screen,
                 new PartRules(threshold),
                 table -> counts.computeIfAbsent(table, _ -> new PartCounts()));
         Set<Fragment> own = screen.probes().stream()

@@ -16,7 +16,11 @@ import org.larkspur.site.store.Table;
  */
 final class PartTally {
     /** A part has a few of the set's rows, but not enough, from this row on. */
-    record Thin(int part, long firstRow, boolean isOfNewRows) {}
+    record Thin(int part, long firstRow, boolean isOfNewRows, boolean isNearCopy) {
+        Thin(int part, long firstRow, boolean isOfNewRows) {
+            this(part, firstRow, isOfNewRows, false);
+        }
+    }
 
     private final SummedSet set;
     private final Division division;
@@ -24,6 +28,7 @@ final class PartTally {
     private final PartRules rules;
     private final long lowestRow;
     private final Map<Integer, PartRules.Count> counts = new HashMap<>();
+    private final Map<Integer, Likeness> likenesses = new HashMap<>();
     private final BitSet fullParts = new BitSet();
     private Optional<Thin> thin = Optional.empty();
     private boolean meetsCohort;
@@ -35,9 +40,7 @@ final class PartTally {
     /** @param lowestRow the rows before it are not counted */
     PartTally(SummedSet set, Division division, PartRules rules, long lowestRow) {
         this.division = division;
-        this.rewrites = division.rewritten().stream()
-                .map(dataset -> division.snapshot().tables().get(dataset).history())
-                .toList();
+        this.rewrites = division.rewrites();
         this.set = set;
         this.rules = rules;
         this.lowestRow = lowestRow;
@@ -47,24 +50,27 @@ final class PartTally {
         return set;
     }
 
-    /** A sum tells nothing of a set that lies wholly outside its cohort. */
     Optional<Thin> thin() {
-        return thin.filter(_ -> meetsCohort);
+        return thin;
     }
 
     /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
     boolean endsAt(long row, int partsHeld) {
         boolean ends = row <= lowestRow
-                || (thin.isPresent()
-                        ? meetsCohort
-                        : fullParts.cardinality() == partsHeld
-                                && (crossTable == null || crossTable.linksAll(counts.keySet())));
+                || thin.isPresent()
+                || (fullParts.cardinality() == partsHeld && (crossTable == null || crossTable.linksAll()));
         if (ends) {
-            crossTable = null;
             partsWithRows = counts.size();
-            counts.clear();
+            forgetRows();
         }
         return ends;
+    }
+
+    private void forgetRows() {
+        crossTable = null;
+        counts.clear();
+        likenesses.clear();
+        fullParts.clear();
     }
 
     /** Once the count has ended. It is exact unless the set is thin. */
@@ -87,7 +93,17 @@ final class PartTally {
         }
         double[] summed = set.summed().map(block::cellsOf).orElse(null);
         for (int row = members.nextSetBit(0); row >= 0; row = members.nextSetBit(row + 1)) {
-            if (!fullParts.get(partOf[row]) && (summed == null || !Double.isNaN(summed[row]))) {
+            if (fullParts.get(partOf[row])) {
+                continue;
+            }
+            boolean isUnlikeOthers = true;
+            if (!set.earlier().isEmpty()) {
+                Likeness likeness =
+                        likenesses.computeIfAbsent(partOf[row], _ -> new Likeness(set.earlier(), rules.threshold()));
+                likeness.add(summed[row], block, row);
+                isUnlikeOthers = likeness.differsFromAll();
+            }
+            if (summed == null || !Double.isNaN(summed[row])) {
                 PartRules.Count count =
                         counts.computeIfAbsent(partOf[row], _ -> rules.newCount(summed != null, rewrites.size()));
                 count.add(summed == null ? 0 : summed[row]);
@@ -96,18 +112,27 @@ final class PartTally {
                         count.addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
-                fullParts.set(partOf[row], count.isFull());
+                fullParts.set(partOf[row], count.isFull() && isUnlikeOthers);
             }
         }
     }
 
     /** Judges the rows that have been added, which begin at this one. */
     void judge(long firstRow) {
+        if (!meetsCohort) {
+            // The version before these rows had the same sum, and its other answers could be subtracted from this one.
+            forgetRows();
+            return;
+        }
         thin = thin.or(() -> counts.keySet().stream()
                 .filter(part -> counts.get(part).isThin())
                 .findFirst()
                 .or(() -> Optional.ofNullable(crossTable).flatMap(CrossTable::nearlySeparated))
                 .map(part -> new Thin(part, firstRow, firstRow > 0)));
+        thin = thin.or(() -> likenesses.keySet().stream()
+                .filter(part -> likenesses.get(part).isNearCopy())
+                .findFirst()
+                .map(part -> new Thin(part, firstRow, firstRow > 0, true)));
         if (firstRow == 0) {
             thin = thin.or(() -> counts.keySet().stream()
                     .filter(part -> !counts.get(part).hidesChanges())

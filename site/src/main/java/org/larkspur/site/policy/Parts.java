@@ -82,8 +82,7 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
 
     /** No more than so many of them have rows. */
     double mostHeld(Snapshot snapshot) {
-        return countWith(
-                column -> column.tableIn(snapshot).statistics(column.index()).nonFinite() > 0);
+        return countWith(column -> column.gapsIn(snapshot) > 0);
     }
 
     private double countWith(Predicate<StoredColumn> hasGaps) {
@@ -133,7 +132,8 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
                 .reduce(foldCombinations(), (a, b) -> a * b);
     }
 
-    private int foldCombinations() {
+    /** The parts of one combination of segments have so many numbers in a row. */
+    int foldCombinations() {
         return folds.stream().mapToInt(Parts::countOf).reduce(1, (a, b) -> a * b);
     }
 

@@ -33,6 +33,7 @@ final class ProcedureShapes implements Screen {
     private final Set<RowExpr> cohort;
     private final List<Probe> probes;
     private final List<Rarity> rarities;
+    private final Optional<Splits> splits;
     private final Set<RowExpr> conditions;
 
     /** What the arguments hand to the script, with the steps of each derived column. */
@@ -50,7 +51,9 @@ final class ProcedureShapes implements Screen {
             Set<RowExpr> conditions,
             Set<RowExpr> cohort,
             List<Probe> probes,
-            List<Rarity> rarities) {
+            List<Rarity> rarities,
+            Optional<Splits> splits) {
+        this.splits = splits;
         this.conditions = conditions;
         this.rarities = rarities;
         this.signature = signature;
@@ -80,6 +83,16 @@ final class ProcedureShapes implements Screen {
     @Override
     public Optional<Set<RowExpr>> conditions() {
         return Optional.of(conditions);
+    }
+
+    @Override
+    public Set<RowExpr> cohort() {
+        return cohort;
+    }
+
+    @Override
+    public Optional<Splits> splits() {
+        return splits;
     }
 
     @Override
@@ -148,7 +161,7 @@ final class ProcedureShapes implements Screen {
         return new Reading(plain, admitted);
     }
 
-    private static RowExpr plainOf(RowExpr recipe) {
+    static RowExpr plainOf(RowExpr recipe) {
         Map<RowExpr, RowExpr> plain = new HashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(List.of(recipe))) {
             plain.put(node, plainOf(node, node.inputs().stream().map(plain::get).toList()));

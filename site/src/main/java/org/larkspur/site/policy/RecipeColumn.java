@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -51,6 +53,21 @@ record RecipeColumn(RowExpr step, int index) {
 
     boolean is(BinaryOp function) {
         return step.op() instanceof RowOp.Binary(BinaryOp own) && own == function;
+    }
+
+    boolean testsGaps() {
+        return step.op().equals(new RowOp.Unary(UnaryOp.IS_NAN));
+    }
+
+    /** The steps of a test, down to the values that it compares. */
+    Set<RecipeColumn> logic() {
+        return beneath(List.of(this), column -> !column.step.op().isLogical());
+    }
+
+    Set<StoredColumn> storedBeneath() {
+        return beneath(List.of(this), _ -> false).stream()
+                .flatMap(column -> column.stored().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Those on which its finite values depend. What is multiplied by zero is not among them. */

@@ -36,6 +36,16 @@ public interface Screen {
         return Optional.empty();
     }
 
+    /** Those of the conditions that every row of the call must meet. */
+    default Set<RowExpr> cohort() {
+        return Set.of();
+    }
+
+    /** For the library, which searches for its bins. Any other script's tests are those that the owner has read. */
+    default Optional<Splits> splits() {
+        return Optional.empty();
+    }
+
     record Shut(Refusal refusal) implements Screen {
         @Override
         public Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen) {

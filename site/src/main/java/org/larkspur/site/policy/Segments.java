@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
@@ -87,7 +86,7 @@ final class Segments {
 
     /** Of a stored column's gaps, or of its comparison with a declared cut. */
     private Optional<Parts> ofTest(RecipeColumn test) {
-        if (test.step().op().equals(new RowOp.Unary(UnaryOp.IS_NAN))) {
+        if (test.testsGaps()) {
             return stored(test.inputs().getFirst()).flatMap(this::segmentsOf);
         }
         boolean rising = test.is(BinaryOp.LESS) || test.is(BinaryOp.GREATER_OR_EQUAL);
@@ -140,6 +139,11 @@ final class Segments {
 
     private Optional<StoredColumn> stored(RecipeColumn column) {
         return column.stored().filter(own -> holdings.containsKey(own.dataset()));
+    }
+
+    /** None unless the recipe is a stored column. */
+    List<Double> cutsOf(RowExpr recipe) {
+        return stored(RecipeColumn.of(recipe, 0)).flatMap(this::cutsOf).orElse(List.of());
     }
 
     private Optional<List<Double>> cutsOf(StoredColumn column) {

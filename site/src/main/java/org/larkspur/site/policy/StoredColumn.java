@@ -46,6 +46,11 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
         return tableIn(snapshot).statistics(index).nonZero() < tableIn(snapshot).rows();
     }
 
+    /** Its infinities count too. */
+    long gapsIn(Snapshot snapshot) {
+        return tableIn(snapshot).statistics(index).nonFinite();
+    }
+
     boolean isFlagIn(Snapshot snapshot) {
         return tableIn(snapshot).statistics(index).isFlag(tableIn(snapshot).rows());
     }

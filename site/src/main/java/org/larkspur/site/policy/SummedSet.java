@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,20 +13,21 @@ import org.larkspur.algebra.rows.RowExpr;
  * @param nonZero these are other than zero in each of its rows
  * @param zero and these are zero
  * @param summed a column that is summed over the set, and so must not have one value in all but a few of its rows
+ * @param earlier nor may it equal one of these in all but a few
  */
-record SummedSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed) {
+record SummedSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed, List<RowExpr> earlier) {
     static final SummedSet ALL = where(Set.of());
 
     static SummedSet where(Set<RowExpr> nonZero) {
-        return new SummedSet(nonZero, Set.of(), Optional.empty());
+        return new SummedSet(nonZero, Set.of(), Optional.empty(), List.of());
     }
 
     static SummedSet outside(Set<RowExpr> zero) {
-        return new SummedSet(Set.of(), zero, Optional.empty());
+        return new SummedSet(Set.of(), zero, Optional.empty(), List.of());
     }
 
-    SummedSet summing(RowExpr column) {
-        return new SummedSet(nonZero, zero, Optional.of(column));
+    SummedSet summing(RowExpr column, List<RowExpr> unlike) {
+        return new SummedSet(nonZero, zero, Optional.of(column), unlike);
     }
 
     Stream<RowExpr> recipes() {
@@ -38,6 +40,7 @@ record SummedSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summ
                 Lineage.of("row set").add(context).add(nonZero.size()).add(zero.size());
         Stream.of(nonZero.stream(), zero.stream(), summed.stream())
                 .forEach(some -> some.map(RowExpr::lineage).sorted().forEach(name::add));
+        earlier.forEach(column -> name.add(column.lineage()));
         return name.build();
     }
 }

@@ -9,13 +9,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -39,7 +37,7 @@ final class SummedSets {
 
     private final Fragment fragment;
     private final Snapshot snapshot;
-    private final Predicate<StoredColumn> isAmount;
+    private final ColumnRule columns;
     private final List<RecipeColumn> filters;
     private final Set<RowExpr> joints;
 
@@ -51,14 +49,13 @@ final class SummedSets {
     /**
      * @param fragment without kept values or perturbed steps
      * @param filters those of its cohort that may divide a part
-     * @param isAmount whether a column has many values, so that one of them may be a borrower's own
      */
-    SummedSets(Fragment fragment, List<RowExpr> filters, Snapshot snapshot, Predicate<StoredColumn> isAmount) {
+    SummedSets(Fragment fragment, List<RowExpr> filters, Snapshot snapshot, ColumnRule columns) {
         this.fragment = fragment instanceof Fragment.KeptGramProduct product ? product.asCross() : fragment;
         this.filters =
                 filters.stream().map(filter -> RecipeColumn.of(filter, 0)).toList();
         this.snapshot = snapshot;
-        this.isAmount = isAmount;
+        this.columns = columns;
         this.joints = Exemptions.jointsIn(this.fragment.operands());
     }
 
@@ -93,26 +90,51 @@ final class SummedSets {
         Stream.of(left, right, common).forEach(others::addAll);
         addEachAlone(others);
         addProducts(left, right, productOf(common, 0));
+        addLeftOver();
         return sets;
     }
 
+    /** The tests for gaps among these, each of which must not nearly repeat the gaps of an earlier column. */
+    List<SummedSet> gapsBeneath(List<RecipeColumn> roots) {
+        return RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column)).stream()
+                .filter(this::isTest)
+                .map(test -> SummedSet.ALL.summing(
+                        test.recipe(),
+                        columns.gapsBefore(test.logic().stream()
+                                .filter(RecipeColumn::testsGaps)
+                                .flatMap(step -> step.storedBeneath().stream())
+                                .toList())))
+                .filter(set -> !set.earlier().isEmpty())
+                .toList();
+    }
+
+    /** The bin that a one-hot encoding leaves out follows from the others, and so does each sum over it. */
+    private void addLeftOver() {
+        record Bins(Set<StoredColumn> tested, Optional<RowExpr> summed, List<RowExpr> earlier) {}
+        Map<RowExpr, Set<StoredColumn>> read = new HashMap<>();
+        Map<Bins, Set<RowExpr>> tests = new HashMap<>();
+        for (SummedSet set : sets) {
+            for (RowExpr test : set.zero()) {
+                Set<StoredColumn> tested =
+                        read.computeIfAbsent(test, _ -> RecipeColumn.of(test, 0).storedBeneath());
+                tests.computeIfAbsent(new Bins(tested, set.summed(), set.earlier()), _ -> new HashSet<>())
+                        .add(test);
+            }
+        }
+        tests.forEach((bins, own) -> sets.add(new SummedSet(Set.of(), own, bins.summed, bins.earlier)));
+    }
+
     private void addEachAlone(List<RecipeColumn> roots) {
-        Map<Set<RecipeColumn>, Set<RowExpr>> testsOfColumns = new HashMap<>();
         for (RecipeColumn column : RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column))) {
             if (isTest(column)) {
                 Set<RowExpr> test = Set.of(column.recipe());
                 sets.addAll(List.of(SummedSet.where(test), SummedSet.outside(test)));
-                Set<RecipeColumn> read = RecipeColumn.beneath(List.of(column), _ -> false);
-                read.removeIf(step -> !isStored(step));
-                testsOfColumns.computeIfAbsent(read, _ -> new HashSet<>()).addAll(test);
             } else if (isStored(column)) {
                 addProduct(Set.of(column.recipe()));
             } else if (isFilled(column)) {
                 factorsOf(column, 0).ifPresent(this::addProduct);
             }
         }
-        // The bin that a one-hot encoding leaves out follows from the others.
-        testsOfColumns.values().forEach(tests -> sets.add(SummedSet.outside(tests)));
     }
 
     private void addProducts(List<RecipeColumn> left, List<RecipeColumn> right, Set<RowExpr> common) {
@@ -140,15 +162,17 @@ final class SummedSets {
             Set<RowExpr> others = new HashSet<>(selecting);
             others.remove(factor);
             if (StoredColumn.of(factor)
-                    .filter(stored -> others.isEmpty() || isAmount.test(stored))
+                    .filter(stored -> others.isEmpty() || columns.isAmount(stored))
                     .isPresent()) {
-                sets.add(SummedSet.where(others).summing(factor));
+                List<RowExpr> earlier =
+                        columns.amountsBefore(StoredColumn.of(factor).orElseThrow());
+                sets.add(SummedSet.where(others).summing(factor, earlier));
                 // Only beside a 0/1 factor does the sum over the other rows follow by subtraction.
                 if (others.size() == 1
                         && others.stream()
                                 .flatMap(other -> StoredColumn.of(other).stream())
                                 .allMatch(other -> other.isFlagIn(snapshot))) {
-                    sets.add(SummedSet.outside(others).summing(factor));
+                    sets.add(SummedSet.outside(others).summing(factor, earlier));
                 }
             }
         }
@@ -198,9 +222,9 @@ final class SummedSets {
         return Optional.of(followsFirst ? varying.getFirst() : Set.of());
     }
 
-    private Set<RowExpr> productOf(List<RecipeColumn> columns, int depth) {
+    private Set<RowExpr> productOf(List<RecipeColumn> terms, int depth) {
         Set<RowExpr> all = new HashSet<>();
-        columns.forEach(column -> factorsOf(column, depth).ifPresent(all::addAll));
+        terms.forEach(column -> factorsOf(column, depth).ifPresent(all::addAll));
         return all;
     }
 
@@ -219,7 +243,7 @@ final class SummedSets {
             return false;
         }
         List<RecipeColumn> inputs = column.inputs();
-        return inputs.getFirst().step().op().equals(new RowOp.Unary(UnaryOp.IS_NAN))
+        return inputs.getFirst().testsGaps()
                 && inputs.getFirst().inputs().contains(inputs.getLast())
                 && inputs.get(1).step().op() instanceof RowOp.Constant
                 && RecipeColumn.beneath(List.of(inputs.getLast()), this::isTest).stream()

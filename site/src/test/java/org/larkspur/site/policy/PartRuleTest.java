@@ -29,7 +29,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
-import org.larkspur.testing.KnownIssue;
 
 /** The gate would clear every sum here. */
 class PartRuleTest {
@@ -284,7 +283,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: the gaps of two columns may nearly coincide", symptom = "the sum left")
     void theGapsOfTwoColumnsMayNotNearlyCoincide() throws IOException {
         add(0, 3000);
         book.headMap(600L).values().forEach(row -> row[DEBT] = Double.NaN);
@@ -295,7 +293,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: two amounts may be near copies within one segment", symptom = "the sum left")
     void twoAmountsMayNotBeNearCopiesInASegment() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] = row[SHORT] == 0 && key != 1 ? row[INCOME] : row[OTHER]);
@@ -305,7 +302,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X8: an amount with few values gives its one exception in a bin", symptom = "the sum left")
     void anAmountWithFewValuesHidesNoExceptionInABin() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] = key == 1 ? 7654 : row[DEBT] < 50 ? 5000 : 10_000);
@@ -315,7 +311,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X4: a thin batch refuses a cohort that it does not touch", symptom = "FEW_NEW_ROWS")
     void aCohortWithoutNewRowsIsAnsweredAsBefore() throws IOException {
         add(0, 3000);
         open(50, "\"short\": [1]");
@@ -324,6 +319,58 @@ class PartRuleTest {
         site.publish(book);
 
         assertCleared(site.sum(incomeWithDebtUnder(30), isLong()));
+    }
+
+    @Test
+    void aStandardAmountHidesNoExceptionInTheReferenceLevel() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[DEBT] >= 20 || key == 1 ? row[OTHER] : 5000);
+        open(50, "");
+        RowExpr high = site.test("debt", BinaryOp.GREATER_OR_EQUAL, 60);
+        RowExpr middle = site.test("debt", BinaryOp.GREATER_OR_EQUAL, 20).zip(BinaryOp.XOR, high);
+
+        assertCleared(site.ask(new Fragment.Cross(Cohort.allOf(LOANS), high, site.column("other"))));
+        assertStays(site.ask(
+                new Fragment.Cross(Cohort.allOf(LOANS), RowExpr.concat(List.of(middle, high)), site.column("other"))));
+    }
+
+    /** The first version's sum over all the rows, less this one, would be that over 30 short loans. */
+    @Test
+    void newRowsOutsideACohortDoNotMakeItPass() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        assertCleared(site.sum(incomeWithDebtUnder(10)));
+        add(3000, 4000);
+        book.tailMap(3000L).values().forEach(row -> row[SHORT] = 1);
+        site.publish(book);
+
+        assertStays(site.sum(incomeWithDebtUnder(10), isLong()));
+    }
+
+    @Test
+    void aThirdSegmentDoesNotHideThatTwoNearlyCoincide() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[SHORT] == 1 && key != 0 ? 24 : 60);
+        book.get(0L)[DEBT] = Double.NaN;
+        open(50, "\"short\": [1], \"other\": [36], \"debt\": [50]");
+
+        assertStays(site.sum(site.column("income"), isLong()));
+    }
+
+    /** For three tests, (a and b) - (a and not c) + (not b and not c) has the rows that pass all or none. Here that is one. */
+    @Test
+    void threeCohortsDoNotAddUpToOneRow() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> {
+            long tests = key == 0 ? 0 : 1 + key % 6;
+            row[SHORT] = (double) (tests & 1);
+            row[DEBT] = (tests & 2) == 0 ? 10 : 90;
+            row[OTHER] = (tests & 4) == 0 ? 24 : 60;
+        });
+        open(50, "\"short\": [1], \"other\": [36], \"debt\": [50]");
+
+        assertCleared(site.sum(site.column("income"), isLong()));
+        assertStays(site.sum(site.column("income"), isLong(), site.test("debt", BinaryOp.LESS, 50)));
     }
 
     private static void assertStays(Verdict verdict) {

@@ -1,0 +1,47 @@
+package org.larkspur.site.policy;
+
+import java.util.BitSet;
+import java.util.List;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * Compares a summed column with earlier ones, in one set's rows of one part. If the balance equals the principal in all the short
+ * loans but one, their two sums differ by that loan's repayments.
+ */
+final class Likeness {
+    /** Columns that agree in fewer rows than one for so many that differ do so by chance. */
+    private static final int ODDS_OF_CHANCE = 4;
+
+    private final List<RowExpr> earlier;
+    private final int threshold;
+    private final int[] agreeing;
+    private final int[] differing;
+    /** Those that do not yet differ in enough rows. */
+    private final BitSet alike = new BitSet();
+
+    Likeness(List<RowExpr> earlier, int threshold) {
+        this.earlier = earlier;
+        this.threshold = threshold;
+        this.agreeing = new int[earlier.size()];
+        this.differing = new int[earlier.size()];
+        alike.set(0, earlier.size());
+    }
+
+    void add(double value, BlockValues block, int row) {
+        for (int i = alike.nextSetBit(0); i >= 0; i = alike.nextSetBit(i + 1)) {
+            if (Double.compare(value + 0.0, block.cellsOf(earlier.get(i))[row] + 0.0) != 0) {
+                alike.set(i, ++differing[i] < threshold);
+            } else if (Math.abs(value) > 0) {
+                agreeing[i] = Math.min(agreeing[i] + 1, threshold);
+            }
+        }
+    }
+
+    boolean differsFromAll() {
+        return alike.isEmpty();
+    }
+
+    boolean isNearCopy() {
+        return alike.stream().anyMatch(i -> differing[i] > 0 && differing[i] <= (long) ODDS_OF_CHANCE * agreeing[i]);
+    }
+}
