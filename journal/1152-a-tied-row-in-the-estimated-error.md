@@ -10,10 +10,7 @@ The `estimated_error`, over 30 and times the result, was that borrower's income 
 **Fix.** A drift whose estimate is over 1e-9 is rounded up to a power of four, in the output's units, before it is compared or reported. That is what
 [a check of ranges](0770-a-check-of-ranges-tells-one-bit.md) tells already. No job with a tolerance of 1e-9 or less has another outcome.
 
-**Still open.** The analyst still learns the size of the tied rows' sum to a factor of four. A member can do better: by publishing huge values it makes the row so small a share that the drift
-is stated in full. Rounding every drift would not stop it either, since it also moves the divisor of a mean. The cure is for the site to refuse a perturbed sum
-that differs from the plain one in a few rows. But amplified runs move a few rows of most large tables across any threshold, so that would refuse honest jobs.
-`test_a_member_cannot_read_the_row_that_lies_on_a_threshold` is expected to fail.
+**That was not enough.** A member that published huge values made the row so small a share that the drift was stated in full. [The site now looks for the tied rows itself](2460-S5-a-site-counts-its-tied-rows.md).
 
 **Test.** `DriftTest`.
 

@@ -37,24 +37,25 @@ Five decisions shape it.
 | 3. The site reads the sets from the fragment, for any script (X4, X5, X8) | done. `ThinSetSearch` and the library's limits of 3 and 10 are gone |
 | 4. Near copies (X7), and an approved polynomial's coefficients (X9) | done |
 | 5. Dropped and changed rows, and holding back a small batch ([X6](2406-X6-versions-differ-by-one-row.md)) | done |
-| 6. One fixed tree of edges | not done |
+| 6. [One fixed tree of edges](2458-S12-two-jobs-bins-differ-by-a-few-rows.md) | done |
 | 7. Delete `RarePair`, `RareValue` and `$data_guarded` | not done |
 
-Steps 3 to 5 have known holes, which entries 2452 and 2454 to 2457 describe. Mend those first.
+Entries 2452 and 2454 to 2457 describe the holes that were found later, and [2461](2461-X4-masked-cells-and-new-rows.md) masked products. [2459](2459-where-the-rule-is-weaker-than-its-slogan.md) examines decisions 2 to 4.
 
-**Step 6.** The rule binds answers of the same term. Two bins with different edges are different terms. `sharedBins` nests the bins of all cohorts for one version and one set of sites, but edges move with both,
-and `histogram`, `describe` and `psi` partition each cohort afresh. Let a node of the grid of `roundNumbers` split only if all its children are lawful. The site could then check the edges of a fragment itself.
+**Step 7** rested on a wrong hope: the rule binds answers of one term, and what is left of the guards compares different terms.
 
-**Masked products** are judged only side by side. A cell that pairs one site's test with the other's column is not counted in parts.
+- `RareValue` covers the curves of a column with few values. As a set of the rule, each value would need 50 rows, which refuses `log(1 + enquiries)` for any count with a tail.
+- `RarePair` covers a sparse amount in a GLM's gradient, where the label less the prediction has no factors. As a set of the rule, each such amount would need 50 defaults in each part.
+- `$data_guarded` no longer decides anything about counts, edges or levels: a script that ignores it is refused. It still turns on the blur, the fixed fill, the bins of curves, the joining of rare values and a correlation's rare pairs.
+  A site cannot blur, since sums must be exact, and blurring at open sites would change their answers.
 
-**Step 7.** `RarePair` still covers a sparse amount in a GLM's gradient, where the label less the prediction has no factors. To replace it, carry factors through sums, for amounts only. At 50 rows in place of 3 that will refuse
-ordinary fits, so measure it first. `RareValue` covers different curves of one column, which are different terms. No count in a part depends on `$data_guarded` any more, but the blur, the fixed fill, the shared edges and the bins of curves do.
+By reading, deleting any of the three reopens a leak that `test_library_answers.py` shows. They stay.
 
 ## What failed
 
 - **Fifty rows in every combination of all the declared segments.** With `term` and three years declared, a lender of 4,000 rows has 400 short loans a year, and so 40 gaps in a column that lacks a tenth.
   Then even `describe` by `term` alone lost that column, and one odd loan in a third column denied every cohort. What is needed is less: that no cohort of other columns nearly equals this one.
-  That is a minimum cut between the job's parts and the other columns' combinations, and `CrossTable` bounds it from below. It covers any two answers, but not three cohorts that each test two of three columns.
+  That is a minimum cut between the job's parts and the other columns' combinations, and `CrossTable` bounds it from below. It covers any two answers, but not three cohorts that each test two of three columns, so such a cohort now does need the whole product.
 - **Holding a probe to both of its sides.** The search takes a refused tail to mean that the tail is small, so it gave up and left one bin. A probe sends no count, and is judged only on its own rows.
 - **Counts in folds and batches at once.** Five folds of a month of 2,000 loans hold 113 defaults each, which left the tutorial's cross-validation no bins. See `Division.forCounts`.
 - **Sets that no subtraction gives.** A fit's first gradient was read as each level times the label, and a product of two amounts as a sum over one's zeros. Both refused ordinary cross-validations at a lender of 1,470 rows.

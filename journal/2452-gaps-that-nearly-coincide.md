@@ -6,6 +6,9 @@
 
 **Cause.** `NearCopies` compares values, and never the sets of missing cells.
 
-**Open.** No fix was tried. Columns from one source often have such gaps, so refuse the later column's test for gaps, and not the column.
+**Fix.** A test for a column's gaps is compared with the gaps of every earlier column, in each part, by the same `Likeness` as [amounts](2454-near-copies-within-a-segment.md). The later column's gaps are then summed over by nobody.
+Columns from one source often have such gaps, so the column itself stays in use, and its gaps may still be counted.
 
-**Test.** `PartRuleTest.theGapsOfTwoColumnsMayNotNearlyCoincide`, which is expected to fail.
+**Test.** `PartRuleTest.theGapsOfTwoColumnsMayNotNearlyCoincide`.
+
+**Cost.** The library treats those gaps as if they were few: they join a bin, and take only the fixed fill.

@@ -6,6 +6,10 @@
 
 **Cause.** `SummedSets` counts the left-over bin's rows but not its amounts, and takes no column of at most twelve values for an amount.
 
-**Open.** No fix was tried. Both are small changes, but each refuses further fits, which must be measured. Only the second route has a test.
+**Fix.** `SummedSets.addLeftOver` takes each amount that is summed in some bins of a column, and counts it in what they leave over. A column of few values is now an amount too, unless all are whole numbers under 100.
 
-**Test.** `PartRuleTest.anAmountWithFewValuesHidesNoExceptionInABin`, which is expected to fail.
+**Tests.** `anAmountWithFewValuesHidesNoExceptionInABin` and `aStandardAmountHidesNoExceptionInTheReferenceLevel` in `PartRuleTest`.
+
+**Cost.** A fit with such a column needs 50 rows, or none, off its commonest value in each level.
+
+**Left open.** Counts and codes are exempt, since a level of 70 rows seldom has 50 off the commonest count, and a refused Hessian ends the fit. `PartRuleTest.aCountHidesNoExceptionInABin` is expected to fail.

@@ -8,6 +8,10 @@
 
 **Fix.** It counts nothing for such a fragment, which costs nothing.
 
-**Left open,** by reading and without a test: folds or segments can make a larger lender's gaps few, and so still move the fill.
+**Folds and segments moved it too.** The fill came from the largest lender whose gaps were few in one of the job's parts, and finer parts made that another lender. The choice now looks only at each lender's whole book and its batches.
+If no lender's gaps are few there, it is the smallest lender that has any.
 
-**Test.** `PartRuleTest.aSumOfAnotherSitesRowsIsNotRefusedForThese`.
+**Tests.** `PartRuleTest.aSumOfAnotherSitesRowsIsNotRefusedForThese`, and `LibraryBinsTest.noCohortMovesTheFixedFill`.
+
+**Left open.** The choice of lenders still moves it. A model has one fill, and if two lenders each have a few gaps, no fill that is learned from rows is the same for each alone and for both. The only cures are a constant such as 0, which is no median,
+or refusing every such fit. `least_lenders` closes the route. `LibraryBinsTest.noChoiceOfLendersMovesTheFixedFill` is expected to fail.

@@ -146,13 +146,21 @@ final class Exchange {
 
     private AdditiveShare multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
-        JointGate joint = new JointGate(shape, agreedRules(theirs), peer, here.throttle());
+        JointGate joint = new JointGate(shape, agreedRules(theirs), firstNewRow(), peer, here.throttle());
         Masks pad = agreePad(peer);
         try {
             return joint.release(assignment.side(), gate.get(), this::range, new UnderMasks(peer, pad));
         } catch (ExecutionException | CancellationException e) {
             throw new IOException("the step was cancelled", e);
         }
+    }
+
+    /** Of the lender's last batch, if it needs approvals. The partner's rows with those keys are as new. */
+    private long firstNewRow() {
+        List<Long> batches = base().history().batches();
+        return assignment.calls() && here.site().policy().current().needsApprovals() && !batches.isEmpty()
+                ? batches.getLast()
+                : 0;
     }
 
     private final class UnderMasks implements JointGate.Protocol {

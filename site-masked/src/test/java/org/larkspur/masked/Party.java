@@ -123,6 +123,10 @@ final class Party implements AutoCloseable {
         side = new Fragment.Moments(new Cohort(DATA, List.of(filters)), columns, RowExpr.ONE, weight);
     }
 
+    void publish(Matrix rows) throws IOException {
+        store.publish(Map.of(DATA, sourceOf(rows, row -> row)));
+    }
+
     DataVersion version() {
         return store.current().version();
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
@@ -47,6 +48,8 @@ import org.larkspur.protocol.masked.SecretCountShape;
 import org.larkspur.protocol.masked.Triples;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** Products that neither site can certify by itself, between two real sites. The test plays the dealer. */
 @Timeout(120)
@@ -96,11 +99,19 @@ class SecretCountTest {
         InetSocketAddress port = Tap.freeAddress();
         partner = new Party(root, authority.issueToSite("partner"), Map.of(host, port), rows, row -> row);
         tap = new Tap(authority.issueToSite("partner"), authority.issueToSite("lender"), port);
-        lender = new Party(root, authority.issueToSite("lender"), Map.of(host, tap.address()), rows, row -> row);
+        lender = new Party(
+                root,
+                authority.issueToSite("lender"),
+                Map.of(host, tap.address()),
+                table(1000, 4, rows::get),
+                row -> row);
+        lender.publish(table(2000, 4, rows::get));
+        lender.publish(rows);
     }
 
     @BeforeEach
-    void shareTenRows() {
+    void shareTenRows() throws IOException {
+        lender.exchangeWith("*");
         lender.bring(EARLY, ONE);
         partner.bring(LATE, ONE);
     }
@@ -137,6 +148,29 @@ class SecretCountTest {
         partner.bring(between(from, to), ONE);
 
         assertRefused(Refusal.FEW_SHARED_ROWS);
+    }
+
+    @Test
+    void underApprovalsAPartnersFlagNeedsEnoughRowsOfTheLastBatch() throws Exception {
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
+        lender.bring(DENSE, ONE);
+        partner.bring(between(1500, 2050), ONE);
+        assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
+
+        partner.bring(between(1500, 2049), ONE);
+        assertRefused(Refusal.FEW_SHARED_ROWS);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "X4: a masked cell is not counted in earlier batches, or in parts",
+            symptom = "the product left")
+    void underApprovalsAPartnersFlagNeedsEnoughRowsSinceEachVersion() throws Exception {
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
+        lender.bring(DENSE, ONE);
+        partner.bring(between(500, 1001), ONE);
+
+        assertThat(build().replies()).as("the product left").contains(Refusal.FEW_SHARED_ROWS);
     }
 
     /** Each way of leaving out the first rows of the other site's cohort is tried at both sites, with 49 and with 50. */

@@ -19,8 +19,8 @@ public enum Refusal implements Answer {
             "Use wider bins or fewer folds, leave out rare columns, or do without 'where'. Validate a model on the segments that it was fitted with. The site's log names the segment to its owner, who can declare coarser ones."),
     FEW_NEW_ROWS(
             ErrorCode.TOO_FEW_ROWS,
-            "a bin, a level, a flag or a sparse column of this aggregate has only a few rows in the site's latest batches",
-            "Prepare or fit the model again, so that it gets wider bins, or leave out rare columns or that site. It passes once the site appends enough such rows. The site's log names the batch to its owner."),
+            "a bin, a level, a flag, a class of the label or a sparse column of this aggregate has only a few rows in the site's latest batches",
+            "Prepare or fit the model again, so that it gets wider bins, or keep to a segment that those batches do not touch, or leave out rare columns or that site. It passes once the site appends enough such rows. The site's log names the batch to its owner."),
     DOMINATED_CELL(
             ErrorCode.TOO_FEW_ROWS,
             "a few rows dominate a cell of this aggregate",

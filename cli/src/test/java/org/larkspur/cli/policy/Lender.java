@@ -1,6 +1,7 @@
 package org.larkspur.cli.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,7 +111,7 @@ final class Lender implements AutoCloseable {
         var gated = evaluator.evaluate(
                 new AttemptId(new JobId("job"), 1), new AnalystId("ann"), store.current(), threshold, work);
         List<Answer> answers =
-                rule.applyTo(gated, work, script, policy.approvals(), store.current(), threshold).join().stream()
+                rule.applyTo(gated, work, 0, script, policy.approvals(), store.current(), threshold).join().stream()
                         .map(Verdict::answer)
                         .toList();
         Matrix cells = new Matrix(
@@ -126,6 +127,19 @@ final class Lender implements AutoCloseable {
             }
         }
         return answers;
+    }
+
+    void assertCellsDifferByNoneOrEnough() {
+        int threshold = policy.current().threshold();
+        released.forEach((term, cells) -> cells.forEach((one, call) -> cells.forEach((other, second) -> {
+            BitSet between = (BitSet) one.clone();
+            between.xor(other);
+            if (!between.isEmpty() && between.cardinality() < threshold) {
+                fail(
+                        "%d rows of %s lie between two cells of %s: %s, and %s",
+                        between.cardinality(), name, term, call, second);
+            }
+        })));
     }
 
     private void note(Fragment.Sums sums, Map<DatasetName, Matrix> data, String call) {

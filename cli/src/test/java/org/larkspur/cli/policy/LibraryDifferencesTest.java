@@ -5,41 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.Sha256;
-import org.larkspur.algebra.catalog.Catalog;
-import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.fragment.Answer;
-import org.larkspur.algebra.fragment.Cells;
-import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.id.SiteId;
-import org.larkspur.algebra.library.Procedures;
 import org.larkspur.cli.policy.Lender.Loan;
-import org.larkspur.language.Demand;
-import org.larkspur.language.Execution;
-import org.larkspur.language.Progress;
-import org.larkspur.language.Rounding;
-import org.larkspur.language.machine.Script;
-import org.larkspur.site.policy.JobScript;
 
 /** Draws policies, books, their histories and calls of the library. {@code -Ddifferences.seeds=100} draws more. */
 class LibraryDifferencesTest {
@@ -82,21 +61,13 @@ class LibraryDifferencesTest {
         int completed = 0;
         for (int version = 0; version < VERSIONS; version++) {
             for (int i = 0; i < CALLS_OF_A_VERSION; i++) {
-                completed += drawCall(cohorts, version) ? 1 : 0;
+                completed += drawCall(cohorts) ? 1 : 0;
             }
             change(anyOf(lenders));
         }
 
         for (Lender lender : lenders) {
-            lender.released.forEach((term, cells) -> cells.forEach((one, call) -> cells.forEach((other, second) -> {
-                BitSet between = (BitSet) one.clone();
-                between.xor(other);
-                if (!between.isEmpty()) {
-                    assertThat(between.cardinality())
-                            .as("rows between two cells of %s: %s, and %s", term, call, second)
-                            .isGreaterThanOrEqualTo(threshold);
-                }
-            })));
+            lender.assertCellsDifferByNoneOrEnough();
             assertThat(lender.released.get("count")).hasSizeGreaterThan(20);
         }
         assertThat(completed).isGreaterThan(VERSIONS * CALLS_OF_A_VERSION / 2);
@@ -142,7 +113,7 @@ class LibraryDifferencesTest {
         return book;
     }
 
-    private boolean drawCall(List<String> cohorts, int version) {
+    private boolean drawCall(List<String> cohorts) {
         String procedure = anyOf(List.of("means", "means", "means", "histogram", "describe", "psi", "woe", "prepare"));
         String column = anyOf(List.of("debt", "home"));
         Map<String, Object> args = new TreeMap<>(Map.of("data", "loans", "columns", column));
@@ -161,55 +132,14 @@ class LibraryDifferencesTest {
         List<Lender> named = new ArrayList<>(lenders);
         Collections.shuffle(named, random);
         try {
-            run(procedure, args, named.subList(0, random.nextInt(1, 4)), procedure + args + " in version " + version);
+            Consortium.run(procedure, args, named.subList(0, random.nextInt(1, 4)));
             return true;
         } catch (LarkspurException refused) {
-            System.out.println("REFUSED " + procedure + args + version + refused.getMessage());
             assertThat(refused)
                     .hasMessageMatching(".*(segments|latest batches).*")
                     .hasMessageNotContaining("another job's");
             return false;
         }
-    }
-
-    private static void run(String procedure, Map<String, Object> args, List<Lender> named, String call) {
-        String text = Procedures.TEXTS.get(procedure);
-        List<Holding> holdings = named.stream().map(Lender::holding).toList();
-        Set<SiteId> sites = holdings.stream().map(Holding::site).collect(Collectors.toSet());
-        Execution execution =
-                Script.compile(text).start(args, new Catalog(holdings, List.of(), Map.of(), sites), Rounding.NONE);
-        while (execution.advance() instanceof Progress.Waiting(List<Demand> demands)) {
-            List<Fragment> fragments = demands.stream().map(Demand::fragment).toList();
-            List<List<Answer>> answers = named.stream()
-                    .map(lender ->
-                            lender.answer(fragments, JobScript.of(Sha256.hex(text), args), call + " at " + sites))
-                    .toList();
-            IntStream.range(0, demands.size())
-                    .forEach(i -> combine(
-                            demands.get(i),
-                            answers.stream().map(own -> own.get(i)).toList()));
-        }
-    }
-
-    private static void combine(Demand demand, List<Answer> answers) {
-        BinaryOp fold = demand.fragment() instanceof Fragment.Extremes extremes
-                ? extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN
-                : BinaryOp.ADD;
-        answers.stream()
-                .filter(Refusal.class::isInstance)
-                .findFirst()
-                .ifPresentOrElse(
-                        refusal -> demand.refuse(((Refusal) refusal).by(new SiteId("lender"))),
-                        () -> demand.supply(answers.stream()
-                                .map(answer -> ((Cells) answer).values())
-                                .reduce((some, more) -> new Matrix(
-                                        some.rows(),
-                                        some.cols(),
-                                        IntStream.range(0, some.values().length)
-                                                .mapToDouble(
-                                                        cell -> fold.apply(some.values()[cell], more.values()[cell]))
-                                                .toArray()))
-                                .orElseThrow()));
     }
 
     private <T> T anyOf(List<T> choices) {

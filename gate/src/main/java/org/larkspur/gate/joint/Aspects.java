@@ -22,7 +22,8 @@ import org.larkspur.gate.view.ColumnView;
  *   <li>the raw cells of those columns that have a pivot, or a shift that the coordinator has put on them;
  *   <li>the plain columns, with no weight or pivot;
  *   <li>the factors that may be filters inside the operand;
- *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros.
+ *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros;
+ *   <li>the row's position in the product.
  * </ol>
  */
 public final class Aspects {
@@ -87,12 +88,14 @@ public final class Aspects {
     /** One pass, for one thread. */
     public final class AspectReader implements AutoCloseable {
         private final MaskedOperand.RowReader rows = operand.read(extras);
-        private final double[] row = new double[cells() + columns() + extraCols()];
+        private final double[] row = new double[cells() + columns() + extraCols() + 1];
+        private double position;
 
         /** The next call overwrites it. */
         public double[] next() {
             System.arraycopy(rows.next(), 0, row, 0, operand.cols());
             rows.copy(row, cells());
+            row[row.length - 1] = position++;
             double weight = row[columns()];
             for (int index = 0; index < origins.length; index++) {
                 row[operand.cols() + index] = weight == 0 ? 0 : weight * row[cells() + origins[index]];

@@ -56,13 +56,18 @@ public final class JointGate {
 
     private final MaskedProductShape shape;
     private final Rules rules;
+    private final long firstNewRow;
     private final Peer peer;
     private final CpuThrottle throttle;
 
-    /** @param rules the stricter of the two sites' */
-    public JointGate(MaskedProductShape shape, Rules rules, Peer peer, CpuThrottle throttle) {
+    /**
+     * @param rules the stricter of the two sites'
+     * @param firstNewRow unless it is 0, the overlaps must also pass in the rows from this one on, which an earlier version lacked
+     */
+    public JointGate(MaskedProductShape shape, Rules rules, long firstNewRow, Peer peer, CpuThrottle throttle) {
         this.shape = shape;
         this.rules = rules;
+        this.firstNewRow = firstNewRow;
         this.peer = peer;
         this.throttle = throttle;
     }
@@ -92,7 +97,7 @@ public final class JointGate {
         }
         MaskedOperand operand = new MaskedOperand(range, side, sums.leftPivot().values());
         Aspects aspects = new Aspects(operand);
-        Survey survey = new Survey(aspects, shape, rules, throttle);
+        Survey survey = new Survey(aspects, shape, rules, firstNewRow, throttle);
         if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }

@@ -44,7 +44,7 @@ final class RowSubsets {
     private final List<Candidate> candidates = new ArrayList<>();
 
     /** The first candidates are the supports of the cells, in order. */
-    RowSubsets(Aspects aspects, List<Levels> levels) {
+    RowSubsets(Aspects aspects, List<Levels> levels, long firstNewRow) {
         for (int cell = 0; cell < aspects.cells(); cell++) {
             add(RowSubset.differing(aspects, cell, 0), Outline.Role.SUPPORT);
         }
@@ -53,6 +53,9 @@ final class RowSubsets {
         for (Levels some : levels) {
             some.sets(aspects)
                     .forEach(set -> add(set, some.isFilter() ? Outline.Role.LEVEL : Outline.Role.OTHER_CODES));
+        }
+        if (firstNewRow > 0) {
+            List.copyOf(candidates).forEach(candidate -> add(candidate.set.from(firstNewRow), candidate.role));
         }
     }
 

@@ -25,7 +25,8 @@ final class Survey {
     private final RowSubsets sets;
 
     /** @throws Declined if a column or a filter is unlawful on these rows, whatever it is multiplied with */
-    Survey(Aspects aspects, MaskedProductShape shape, Rules rules, CpuThrottle throttle) throws InterruptedException {
+    Survey(Aspects aspects, MaskedProductShape shape, Rules rules, long firstNewRow, CpuThrottle throttle)
+            throws InterruptedException {
         this.aspects = aspects;
         this.shape = shape;
         this.rules = rules;
@@ -37,7 +38,7 @@ final class Survey {
                         aspects.factors().mapToObj(factor -> new Levels(factor, 2)))
                 .toList();
         pass(throttle, row -> glance(row, levels));
-        this.sets = new RowSubsets(aspects, levels);
+        this.sets = new RowSubsets(aspects, levels, firstNewRow);
         pass(throttle, this::measure);
         columns.forEach(column -> column.refusal(rules).ifPresent(Survey::decline));
         if (rules.narrow(columns.get(aspects.columns()).nonZero(), shape.rows())) {

@@ -384,7 +384,14 @@ final class Attempts {
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
             boolean passed = lease.script().hasPassed(screen);
-            ScreenedWork screening = ScreenedWork.of(request.work(), screen, passed ? List.of() : screen.probes());
+            ScreenedWork screening = ScreenedWork.of(
+                    request.work(),
+                    screen,
+                    lease.script()
+                            .probesFor(
+                                    request.work(),
+                                    question.approvals(),
+                                    reading.snapshot().holdings()));
             CompletableFuture<List<Verdict>> evaluation = evaluator.evaluate(
                     attempt,
                     lease.analyst(),
@@ -396,6 +403,7 @@ final class Attempts {
                     partRule.applyTo(
                             evaluation,
                             screening.admitted(),
+                            screening.probes().size(),
                             lease.script(),
                             question.approvals(),
                             reading.snapshot(),

@@ -3,9 +3,13 @@ package org.larkspur.site.policy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Work;
 
 /** The script of one attempt, and what the policy last made of it. */
 public final class JobScript {
@@ -55,6 +59,22 @@ public final class JobScript {
             probed = false;
         }
         return screen;
+    }
+
+    /** The sums that the site must take for itself in this step. It must see the attempt's steps in their order. */
+    public synchronized List<Probe> probesFor(Work work, Approvals approvals, List<Holding> holdings) {
+        Screen own = under(approvals, holdings);
+        if (approvals.admitEverything() || own.conditions().isPresent()) {
+            return probed ? List.of() : own.probes();
+        }
+        List<Optional<Fragment>> plain = keptRecipes.spelledOut(work);
+        return IntStream.range(0, plain.size())
+                .boxed()
+                .flatMap(i -> plain.get(i).map(Ties::probesFor).orElse(List.of()).stream()
+                        .filter(_ -> own.objectionTo(work.fragments().get(i), Set.of())
+                                .isEmpty()))
+                .distinct()
+                .toList();
     }
 
     /** Whether the rows have passed the screen's probes, and have none of its rarities. */

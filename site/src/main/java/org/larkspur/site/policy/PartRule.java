@@ -1,16 +1,13 @@
 package org.larkspur.site.policy;
 
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.gate.PartRules;
@@ -32,10 +29,13 @@ public final class PartRule {
     /**
      * The gate's verdicts on the work, less what is thin. It must see an attempt's steps in their order, and the snapshot must
      * stay pinned until this completes.
+     *
+     * @param probes so many of its first fragments are the site's own, and never leave
      */
     public CompletableFuture<List<Verdict>> applyTo(
             CompletableFuture<List<Verdict>> evaluation,
             Work work,
+            int probes,
             JobScript script,
             Approvals approvals,
             Snapshot snapshot,
@@ -51,12 +51,6 @@ public final class PartRule {
                 screen,
                 new PartRules(threshold),
                 table -> counts.computeIfAbsent(table, _ -> new PartCounts()));
-        Set<Fragment> own = screen.probes().stream()
-                .map(Probe::sums)
-                .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
-        return evaluation.thenApplyAsync(
-                verdicts -> judge.overrule(
-                        verdicts, fragments, i -> !own.contains(work.fragments().get(i))),
-                THREADS);
+        return evaluation.thenApplyAsync(verdicts -> judge.overrule(verdicts, fragments, i -> i >= probes), THREADS);
     }
 }

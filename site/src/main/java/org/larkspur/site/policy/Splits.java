@@ -2,6 +2,7 @@ package org.larkspur.site.policy;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -43,16 +44,17 @@ final class Splits {
     }
 
     List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot, Segments segments) {
-        Map<RecipeColumn, Split> found = new HashMap<>();
+        List<Split> found = new ArrayList<>();
         var _ = RecipeColumn.beneath(roots, step -> {
             if (!listed.isEmpty() && listed.contains(step.recipe())) {
                 return true;
             }
-            Optional<Split> levels = levelsOf(step, snapshot);
-            levels.or(() -> edgeOf(step, segments)).ifPresent(split -> found.put(step, split));
-            return levels.isPresent();
+            Optional<Split> split = levelsOf(step, snapshot).or(() -> edgeOf(step, segments));
+            split.ifPresent(found::add);
+            // The bands of a score tell rows apart by that score, and not by the bins beneath it.
+            return split.isPresent();
         });
-        return List.copyOf(found.values());
+        return found;
     }
 
     private Optional<Split> edgeOf(RecipeColumn test, Segments segments) {

@@ -89,7 +89,7 @@ final class GuardedSite implements AutoCloseable {
         int threshold = policy.current().threshold();
         CompletableFuture<List<Verdict>> gated = evaluator.evaluate(
                 new AttemptId(new JobId("job"), 1), new AnalystId("ann"), store.current(), threshold, work);
-        return rule.applyTo(gated, work, script, policy.approvals(), store.current(), threshold)
+        return rule.applyTo(gated, work, 0, script, policy.approvals(), store.current(), threshold)
                 .join()
                 .getFirst();
     }

@@ -29,6 +29,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
+import org.larkspur.testing.KnownIssue;
 
 /** The gate would clear every sum here. */
 class PartRuleTest {
@@ -371,6 +372,29 @@ class PartRuleTest {
 
         assertCleared(site.sum(site.column("income"), isLong()));
         assertStays(site.sum(site.column("income"), isLong(), site.test("debt", BinaryOp.LESS, 50)));
+    }
+
+    @Test
+    @KnownIssue(value = "X7: two flags may be near copies within one segment", symptom = "the sum left")
+    void twoFlagsMayNotBeNearCopiesInASegment() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> {
+            row[DEBT] = random.nextInt(2);
+            row[OTHER] = row[SHORT] == 0 && key != 1 ? row[DEBT] : 1 - row[DEBT];
+        });
+        open(50, "\"short\": [1]");
+
+        assertStays(site.sum(site.column("other").zip(BinaryOp.MULTIPLY, site.column("income")), isLong()));
+    }
+
+    @Test
+    @KnownIssue(value = "X8: a count gives its one exception in a bin", symptom = "the sum left")
+    void aCountHidesNoExceptionInABin() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = key == 1 ? 7 : row[DEBT] < 50 ? 1 : 2);
+        open(50, "");
+
+        assertStays(site.sum(site.test("debt", BinaryOp.LESS, 20).zip(BinaryOp.MULTIPLY, site.column("other"))));
     }
 
     private static void assertStays(Verdict verdict) {

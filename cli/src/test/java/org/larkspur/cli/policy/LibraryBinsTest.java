@@ -1,0 +1,173 @@
+package org.larkspur.cli.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.library.Procedures;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.cli.policy.Lender.Loan;
+import org.larkspur.language.Progress;
+import org.larkspur.site.policy.JobScript;
+import org.larkspur.testing.KnownIssue;
+
+class LibraryBinsTest {
+    private static final RowExpr LOANS = RowExpr.source(new DatasetName("loans"), 5);
+
+    private final Random random = new Random(12);
+    private final List<Lender> lenders = new ArrayList<>();
+    private IntUnaryOperator home = _ -> random.nextInt(6);
+    private IntUnaryOperator months = row -> row % 4 == 0 ? 24 : 60;
+    private IntPredicate lacksDebt = _ -> false;
+    private IntPredicate isBad = _ -> random.nextInt(3) == 0;
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void close() throws IOException {
+        for (Lender lender : lenders) {
+            lender.close();
+        }
+    }
+
+    @Test
+    void theSiteItselfRefusesAnEdgeOrAPoolThatIsNotItsOwn() throws IOException {
+        home = row -> row == 0 ? 0 : 1 + random.nextInt(5);
+        Lender north = open("north", 3000);
+        RowExpr homes = LOANS.select(2);
+        RowExpr barge = test(homes, BinaryOp.EQUAL, 1);
+
+        assertThat(incomeIn(test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1200), north))
+                .isInstanceOf(Cells.class);
+        assertThat(incomeIn(test(homes, BinaryOp.LESS_OR_EQUAL, 2), north)).isInstanceOf(Cells.class);
+        assertThat(List.of(
+                        test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1210),
+                        test(homes, BinaryOp.EQUAL, 2),
+                        barge.zip(BinaryOp.OR, test(homes, BinaryOp.EQUAL, 3))))
+                .map(bin -> incomeIn(bin, north))
+                .containsOnly(Refusal.CLOSE_BINS);
+    }
+
+    /** North has one barge, and south one tent. Pooled with north's tents alone, the barge would show beside a job without south. */
+    @Test
+    void anotherLendersRareLevelHidesNoRow() throws IOException {
+        home = row -> row == 0 ? 0 : 1 + random.nextInt(5);
+        Lender north = open("north", 2000);
+        home = row -> row == 0 ? 5 : random.nextInt(5);
+        open("south", 1000);
+        Map<String, Object> args = Map.of("data", "loans", "columns", "income", "by", "home");
+
+        Consortium.run("means", args, lenders);
+        Consortium.run("means", args, List.of(north));
+
+        north.assertCellsDifferByNoneOrEnough();
+        assertThat(north.released.get("income")).hasSize(6);
+    }
+
+    @Test
+    void aBatchWithAFewDefaultsStopsOnlyTheModelsThatHaveItsRows() throws IOException {
+        Lender north = open("north", 3000);
+        months = _ -> 24;
+        isBad = row -> row % 100 == 0;
+        north.publishUnlessHeldBack(withLoans(north.book(), 1000));
+        Map<String, Object> args = new HashMap<>(Map.of("data", "loans", "columns", "debt", "label", "bad"));
+
+        assertThatThrownBy(() -> Consortium.run("woe", args, lenders))
+                .hasMessageContaining(Refusal.FEW_NEW_ROWS.reason());
+        args.put("where", "months >= 36");
+        assertThat(output(Consortium.run("woe", args, lenders), "bins").rows() / 2)
+                .isGreaterThan(2);
+    }
+
+    @Test
+    void noCohortMovesTheFixedFill() throws IOException {
+        lacksDebt = row -> row == 0 || row % 10 == 1;
+        open("north", 3000);
+        lacksDebt = row -> row == 1;
+        open("south", 1000);
+
+        assertThat(fill(Map.of("where", "months >= 36"), lenders))
+                .isEqualTo(fill(Map.of(), lenders))
+                .isBetween(400.0, 600.0);
+    }
+
+    @Test
+    @KnownIssue(value = "S12: the choice of lenders moves the fill of a few gaps", symptom = "the fill of south's gap")
+    void noChoiceOfLendersMovesTheFixedFill() throws IOException {
+        lacksDebt = row -> row == 1;
+        open("north", 3000);
+        Lender south = open("south", 1000);
+
+        assertThat(fill(Map.of(), List.of(south))).as("the fill of south's gap").isEqualTo(fill(Map.of(), lenders));
+    }
+
+    private static double fill(Map<String, Object> cohort, List<Lender> named) {
+        Map<String, Object> args = new HashMap<>(cohort);
+        args.putAll(Map.of("data", "loans", "columns", "debt", "impute", "fixed"));
+        return output(Consortium.run("prepare", args, named), "model_encoding").get(0, 4);
+    }
+
+    private static Matrix output(Progress.Finished run, String name) {
+        return run.outputs().stream()
+                .filter(own -> own.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .value();
+    }
+
+    private static Answer incomeIn(RowExpr bin, Lender lender) {
+        Fragment sum =
+                new Fragment.Sums(Cohort.allOf(new DatasetName("loans")), bin.zip(BinaryOp.MULTIPLY, LOANS.select(0)));
+        JobScript means =
+                JobScript.of(Sha256.hex(Procedures.TEXTS.get("means")), Map.of("data", "loans", "columns", "loans"));
+        return lender.answer(List.of(sum), means, "a forged step").getFirst();
+    }
+
+    private static RowExpr test(RowExpr column, BinaryOp comparison, double value) {
+        return column.zip(comparison, RowExpr.constant(value));
+    }
+
+    private Lender open(String name, int rows) throws IOException {
+        lenders.add(new Lender(root.resolve(name), 50, "\"months\": [36]", withLoans(new TreeMap<>(), rows)));
+        return lenders.getLast();
+    }
+
+    /** There is about one for each unit of debt. */
+    private SortedMap<Long, Loan> withLoans(SortedMap<Long, Loan> book, int count) {
+        IntStream.range(book.size(), book.size() + count)
+                .forEach(row -> book.put(
+                        (long) row,
+                        new Loan(
+                                row,
+                                random.nextInt(20_000, 90_000),
+                                lacksDebt.test(row) ? Double.NaN : random.nextDouble(count),
+                                home.applyAsInt(row),
+                                months.applyAsInt(row),
+                                isBad.test(row) ? 1 : 0)));
+        return book;
+    }
+}
