@@ -99,6 +99,7 @@ public final class SiteStore implements AutoCloseable {
         if (recorded.isEmpty() && !anew) {
             throw archive.noSoundList();
         }
+        files.setRivalsAside();
         files.seen().forEach(missed::compareWith);
         if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
             try {
@@ -162,6 +163,10 @@ public final class SiteStore implements AutoCloseable {
     /** Empty if the site does not hold that version. */
     public Optional<Pin> pin(DataVersion version) {
         return versions.pin(version);
+    }
+
+    public boolean isPinned(DataVersion version) {
+        return versions.isPinned(version);
     }
 
     /** The digest of the keys of a range of a pinned table's rows. It must not leave: the range may be a single row. */
