@@ -256,7 +256,7 @@ final class Attempts {
         Optional<Refusal> objection = permit.objection();
         return objection.isPresent()
                 ? new Refused<>(objection.get())
-                : serve(lease, purpose, request.payingFor(permit.probes()), permit);
+                : serve(lease, purpose, request.payingFor(permit.probesFor(request.work())), permit);
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.policy.Approvals;
@@ -50,9 +51,8 @@ record Permit(
     }
 
     /** Those that this step must carry. */
-    List<Probe> probes() {
-        Screen screen = screenUnder(approvals);
-        return script.hasPassed(screen) ? List.of() : screen.probes();
+    List<Probe> probesFor(Work work) {
+        return script.probesFor(work, approvals, snapshot.holdings());
     }
 
     private Screen screenUnder(Approvals now) {

@@ -61,13 +61,13 @@ public final class JobScript {
         return screen;
     }
 
-    /** The sums that the site must take for itself in this step. It must see the attempt's steps in their order. */
+    /** The sums that the site must take for itself in this step. */
     public synchronized List<Probe> probesFor(Work work, Approvals approvals, List<Holding> holdings) {
         Screen own = under(approvals, holdings);
         if (approvals.admitEverything() || own.conditions().isPresent()) {
             return probed ? List.of() : own.probes();
         }
-        List<Optional<Fragment>> plain = keptRecipes.spelledOut(work);
+        List<Optional<Fragment>> plain = keptRecipes.copy().spelledOut(work);
         return IntStream.range(0, plain.size())
                 .boxed()
                 .flatMap(i -> plain.get(i).map(Ties::probesFor).orElse(List.of()).stream()

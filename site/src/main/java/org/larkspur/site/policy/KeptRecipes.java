@@ -23,6 +23,12 @@ final class KeptRecipes {
 
     private final Map<Lineage, Kept> kept = new HashMap<>();
 
+    synchronized KeptRecipes copy() {
+        KeptRecipes copy = new KeptRecipes();
+        copy.kept.putAll(kept);
+        return copy;
+    }
+
     /** Each fragment without its keeping and its perturbed rounding, or nothing if it recalls a value that was not seen. */
     synchronized List<Optional<Fragment>> spelledOut(Work work) {
         List<RowExpr> steps = RowExpr.inputsFirst(work.fragments().stream()
