@@ -33,6 +33,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
@@ -88,7 +89,9 @@ class SiteMainTest {
     void publishesAndStillServesThatVersionAfterAKillAndALostDisk() throws Exception {
         Process site = start();
         Published published = SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE);
-        assertThat(published.summary()).isEqualTo("Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)");
+        assertThat(published.summary())
+                .isEqualTo(
+                        "Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read");
         DataVersion second = published.version();
         assertThat(get("/health")).contains(second.name());
         assertThat(get("/metrics"))
@@ -150,7 +153,8 @@ class SiteMainTest {
         start();
         assertThat(SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE)
                         .summary())
-                .isEqualTo("Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added)");
+                .isEqualTo(
+                        "Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read");
     }
 
     @Test
@@ -219,6 +223,18 @@ class SiteMainTest {
         SiteAdmin.recordLogLoss(config, "a careless script");
         start();
         await(() -> get("/health").contains("serving"));
+    }
+
+    @Test
+    void aSecondLossTakesAnotherNumberThoughTheLogWasPutBackToBeforeTheFirst() throws Exception {
+        Files.createDirectories(config.markDir());
+        new MissingLine(config.markDir()).note(new LogHead(7, "0".repeat(64)));
+        long first = SiteAdmin.recordLogLoss(config, "a fire");
+        for (Path copy : List.of(config.boundaryLog(), config.boundaryLogCopy())) {
+            Files.move(copy, Path.of(copy + ".gone"));
+        }
+
+        assertThat(SiteAdmin.recordLogLoss(config, "another")).isGreaterThan(first);
     }
 
     @Test

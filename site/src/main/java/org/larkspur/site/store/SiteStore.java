@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public final class SiteStore implements AutoCloseable {
 
     private final StoreSettings settings;
 
+    private final StartChecks checks;
     private final TableDirectory directory;
     private final VersionFiles files;
     private final MissedPublication missed;
@@ -62,24 +64,35 @@ public final class SiteStore implements AutoCloseable {
      * folder. Later the folder is read only for a table of which both copies are lost, and must give the very same rows.
      */
     public static SiteStore open(StoreSettings settings, Path firstVersion) throws IOException {
-        return open(settings, firstVersion, List.of());
+        return open(settings, firstVersion, List.of(), StartChecks.USUAL);
     }
 
     /** @param unlisted tables of other formats. A first version is checked against them, as against the store's own */
-    public static SiteStore open(StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted)
+    public static SiteStore open(
+            StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted, StartChecks checks)
             throws IOException {
-        return open(settings, (importer, _) -> importer.first(firstVersion), Optional.of(firstVersion), unlisted);
+        return open(
+                settings, (importer, _) -> importer.first(firstVersion), Optional.of(firstVersion), unlisted, checks);
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
-        return open(settings, (importer, _) -> importer.fromMemory(firstVersion), Optional.empty(), List.of());
+        return open(
+                settings,
+                (importer, _) -> importer.fromMemory(firstVersion),
+                Optional.empty(),
+                List.of(),
+                StartChecks.USUAL);
     }
 
     private static SiteStore open(
-            StoreSettings settings, Delivery firstVersion, Optional<Path> spares, List<UnlistedTable> unlisted)
+            StoreSettings settings,
+            Delivery firstVersion,
+            Optional<Path> spares,
+            List<UnlistedTable> unlisted,
+            StartChecks checks)
             throws IOException {
-        SiteStore store = new SiteStore(settings);
+        SiteStore store = new SiteStore(settings, checks);
         try {
             if (!store.recover(spares)) {
                 store.publishFirst(firstVersion, unlisted);
@@ -87,7 +100,12 @@ public final class SiteStore implements AutoCloseable {
             store.behind().ifPresent(LOG::error);
             return store;
         } catch (IOException | RuntimeException e) {
+            boolean metDamage = !store.intact() && !checks.coverAll();
+            StartChecks next = store.checksForNextStart();
             store.close();
+            if (metDamage) {
+                return open(settings, firstVersion, spares, unlisted, next);
+            }
             throw e;
         }
     }
@@ -100,10 +118,13 @@ public final class SiteStore implements AutoCloseable {
             throw archive.noSoundList();
         }
         files.setRivalsAside();
+        if (!files.wasOnStateDisk()) {
+            directory.spareAllBut(archive.history(), restorer::listOf);
+        }
         files.seen().forEach(missed::compareWith);
         if (!anew || (!recorded.isEmpty() && behind().isEmpty())) {
             try {
-                recorder.recover(recorded, spares);
+                recorder.recover(recorded, spares, checks);
                 recorder.catchUp();
                 recorder.tidy(true);
                 return true;
@@ -138,7 +159,8 @@ public final class SiteStore implements AutoCloseable {
                 : JsonFile.read(history, ObjectNode.class).path("tables").size();
     }
 
-    private SiteStore(StoreSettings settings) throws IOException {
+    private SiteStore(StoreSettings settings, StartChecks checks) throws IOException {
+        this.checks = checks;
         this.settings = settings;
 
         this.directory = new TableDirectory(settings.folder(), settings.keyDigestSecret());
@@ -233,7 +255,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, (importer, _) -> importer.next(folder), drops, false);
+        return publishFolder(folder, drops, Optional.empty());
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
@@ -242,29 +264,33 @@ public final class SiteStore implements AutoCloseable {
     }
 
     public Published append(Path folder, RepeatedRows repeats) throws IOException {
-        return publishFolder(
-                folder,
-                (_, appended) -> appender.append(folder, versions.publications().getLast(), repeats, appended),
-                DroppedRows.REFUSE,
-                true);
+        return publishFolder(folder, DroppedRows.REFUSE, Optional.of(repeats));
     }
 
-    private Published publishFolder(Path folder, Delivery delivery, DroppedRows drops, boolean append)
-            throws IOException {
+    /** @param append empty if the files replace their datasets */
+    private Published publishFolder(Path folder, DroppedRows drops, Optional<RepeatedRows> append) throws IOException {
         SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
             Publication served = versions.publications().getLast();
-            Set<DatasetName> delivered = SourceFiles.in(folder).keySet();
+            Map<DatasetName, Path> sources = SourceFiles.in(folder);
+            Set<DatasetName> delivered = sources.keySet();
             List<String> strays =
                     StrayFiles.in(folder, delivered, current().tables().keySet());
             for (Part part : served.parts()) {
                 restorer.mendSchema(part);
             }
             archive.requireSchemas(served, delivered, folder);
-            List<DatasetChange> changes =
-                    publish((reader, appended) -> stamps.requireUnchanged(delivery.to(reader, appended)), drops);
-            return Published.of(current().version(), changes, delivered, strays, append);
+            Map<DatasetName, Long> read = new HashMap<>();
+            Delivery delivery = (reader, appended) -> {
+                List<Part> parts = stamps.requireUnchanged(
+                        append.isPresent() ? appender.read(folder, served) : reader.next(folder, drops));
+                parts.forEach(part ->
+                        read.put(part.dataset(), directory.table(part.table()).rows()));
+                return append.isPresent() ? appender.append(sources, parts, served, append.get(), appended) : parts;
+            };
+            List<DatasetChange> changes = publish(delivery, found -> drops.check(found, folder));
+            return Published.of(current().version(), changes, read, strays, append.isPresent());
         } finally {
             disks.unlock();
         }
@@ -273,7 +299,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish((importer, _) -> importer.fromMemory(datasets), DroppedRows.ALLOW);
+            publish((importer, _) -> importer.fromMemory(datasets), _ -> {});
             return current().version();
         } finally {
             disks.unlock();
@@ -315,6 +341,11 @@ public final class SiteStore implements AutoCloseable {
         return directory.checks().intact();
     }
 
+    /** What the next start must read to find the damage that this one has met. Ask before the store is closed. */
+    public StartChecks checksForNextStart() {
+        return checks.after(directory.checks().suspects());
+    }
+
     /** Deletes the versions that nothing pins, and checks the next few bytes of the rest. Waits for no publisher. */
     public void upkeep(long scrubBytes) {
         if (!disks.tryLock()) {
@@ -325,7 +356,9 @@ public final class SiteStore implements AutoCloseable {
                 catchUp();
                 if (behind().isEmpty()) {
                     files.mend();
-                    recorder.tidy(versions.retireOld());
+                    boolean released = ledger.has(current().version())
+                            && directory.spared().release();
+                    recorder.tidy(versions.retireOld() || released);
                 }
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);
@@ -352,12 +385,10 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(
-                (_, appended) -> earlier.requireMostRowsKept(delivery.to(importer, appended), directory),
-                DroppedRows.ALLOW);
+        publish((_, appended) -> earlier.requireMostRowsKept(delivery.to(importer, appended), directory), _ -> {});
     }
 
-    private List<DatasetChange> publish(Delivery delivery, DroppedRows drops) throws IOException {
+    private List<DatasetChange> publish(Delivery delivery, Publisher.LossCheck drops) throws IOException {
         disks.lock();
         try {
             if (closed) {
