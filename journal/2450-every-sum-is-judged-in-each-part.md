@@ -55,7 +55,7 @@ By reading, deleting any of the three reopens a leak that `test_library_answers.
 
 - **Fifty rows in every combination of all the declared segments.** With `term` and three years declared, a lender of 4,000 rows has 400 short loans a year, and so 40 gaps in a column that lacks a tenth.
   Then even `describe` by `term` alone lost that column, and one odd loan in a third column denied every cohort. What is needed is less: that no cohort of other columns nearly equals this one.
-  That is a minimum cut between the job's parts and the other columns' combinations, and `CrossTable` bounds it from below. It covers any two answers, but not three cohorts that each test two of three columns, so such a cohort now does need the whole product.
+  That is a minimum cut between the job's parts and the other columns' combinations, and `CrossTable` bounds it from below. It covers any two answers, but not three cohorts that each test two of three columns, which `Margins` covers.
 - **Holding a probe to both of its sides.** The search takes a refused tail to mean that the tail is small, so it gave up and left one bin. A probe sends no count, and is judged only on its own rows.
 - **Counts in folds and batches at once.** Five folds of a month of 2,000 loans hold 113 defaults each, which left the tutorial's cross-validation no bins. See `Division.forCounts`.
 - **Sets that no subtraction gives.** A fit's first gradient was read as each level times the label, and a product of two amounts as a sum over one's zeros. Both refused ordinary cross-validations at a lender of 1,470 rows.

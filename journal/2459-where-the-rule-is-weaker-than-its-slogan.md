@@ -10,12 +10,13 @@ Across versions this needs the cohort to be judged [as of its last new row](2457
 ## Other segments need only overlap
 
 **Three answers gave one row.** For tests a, b and c, (a and b) less (a and not c) plus (not b and not c) has the rows that pass all three or none. Every pair of columns was well mixed, and one borrower was such a row.
-Now a cohort that tests two columns is counted in every combination of all the declared ones.
+`Margins` now answers a cohort of several columns only if every sum of lawful cohorts that cancels the full combinations also cancels the thin ones. That is a test of rank, and holds for any number of answers.
+Wanting 50 rows in every combination was tried first. One odd loan in a third column then denied the cohort of `test_procedures.py`.
 
 **Two answers gave one row.** `CrossTable` let two parts pass if they had no overlap at all. The one loan in which two columns disagreed had a gap in a third, so it overlapped nothing.
-Now, unless every combination has no rows or enough, all the parts must be linked.
+Now, unless that test of rank passes, all the parts must be linked.
 
-**Why that is enough.** If no combination is thin, any sum of answers is made of lawful ones. If one is, only cohorts of a single column are answered, and a sum of any number of them weighs a row by f(a) + g(b) + ….
+**Why that is enough.** If the test of rank passes, any sum of answers has a full combination or no row. If it fails, only cohorts of a single column are answered, and a sum of any number of them weighs a row by f(a) + g(b) + ….
 If f is not constant, it differs on two parts that are linked. In each combination of the other columns, at least one of those two has a weight other than 0. So the sum rests on at least their overlap, which is the threshold.
 
 **Tests.** `threeCohortsDoNotAddUpToOneRow` and `aThirdSegmentDoesNotHideThatTwoNearlyCoincide` in `PartRuleTest`. Both books are built for the purpose: random ones have no such structure.

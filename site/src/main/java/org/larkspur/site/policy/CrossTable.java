@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.gate.PartRules;
+import org.larkspur.site.store.Snapshot;
 
 /**
  * One set's rows in every combination of the declared segments, to see whether a cohort of other columns nearly coincides with
@@ -13,8 +14,8 @@ import org.larkspur.gate.PartRules;
  *
  * <p>Take two of the job's parts that differ in one column. A cohort that does not test this column takes or leaves both in each
  * combination of the other columns. So it differs from any cohort that has just one of the two by at least the smaller of their
- * counts there, added up over those combinations. That sum is their <i>overlap</i>. Unless every combination has
- * no rows or enough, all the parts must be linked by overlaps of enough rows.
+ * counts there, added up over those combinations. That sum is their <i>overlap</i>. If some combination is thin,
+ * all the parts must be linked by overlaps of enough rows, or else the {@link Margins} must hide it.
  */
 final class CrossTable {
     /** Two parts that differ in one column. */
@@ -25,7 +26,7 @@ final class CrossTable {
     private final PartRules rules;
     private final int[] rows;
 
-    /** @param all has the one column and the folds of {@code own}, and further columns */
+    /** @param all has the columns and folds of {@code own}, and further columns */
     CrossTable(Parts own, Parts all, PartRules rules) {
         this.own = own;
         this.all = all;
@@ -43,11 +44,20 @@ final class CrossTable {
                 .filter(combination -> rules.isThin(rows[combination]))
                 .mapToObj(combination -> all.containing(combination, own))
                 .findFirst()
-                .filter(_ -> !linksAll());
+                .filter(_ -> !linksAll() && !Margins.hideThinCells(rows, all, rules));
     }
 
-    /** Whether any two parts that have rows in the same folds are linked. */
-    boolean linksAll() {
+    /** Whether no further row can make it fail, given that every part has rows. */
+    boolean isSettled(Snapshot snapshot) {
+        return linksAll()
+                || IntStream.of(rows).filter(own -> own == rules.threshold()).count() >= all.mostHeld(snapshot);
+    }
+
+    /** Whether any two parts that have rows in the same folds are linked. That proves nothing of a cohort of several columns. */
+    private boolean linksAll() {
+        if (own.starts().size() > 1) {
+            return false;
+        }
         StoredColumn column = own.starts().firstKey();
         IntUnaryOperator group = groupsLinkedBy(overlapsAlong(column));
         int[] parts = IntStream.range(0, rows.length)

@@ -83,7 +83,7 @@ final class PartJudge {
         List<Verdict> left = new ArrayList<>(verdicts);
         Map<Division, List<Sum>> sums = new HashMap<>();
         for (int i = 0; i < left.size(); i++) {
-            if (left.get(i) instanceof Cleared && fragments.get(i).isEmpty()) {
+            if (fragments.get(i).isEmpty()) {
                 left.set(i, new Verdict.Forgotten());
             } else if (partsOfJob.isEmpty()
                     && fragments
@@ -281,17 +281,9 @@ final class PartJudge {
         SummedSet taken = SummedSet.where(cohort.stream()
                 .filter(filter -> beside.containsAll(filter.datasets()))
                 .collect(Collectors.toSet()));
-        // Three cohorts that each test two of three columns can add up to one combination of all three.
         return counts.apply(table)
                 .endingWithCohort(new Division(
-                        snapshot,
-                        table,
-                        own.starts().size() > 1 ? all : own,
-                        all,
-                        taken,
-                        table.rows(),
-                        batches,
-                        List.copyOf(histories.keySet())));
+                        snapshot, table, own, all, taken, table.rows(), batches, List.copyOf(histories.keySet())));
     }
 
     /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */

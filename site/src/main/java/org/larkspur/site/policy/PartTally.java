@@ -58,7 +58,8 @@ final class PartTally {
     boolean endsAt(long row, int partsHeld) {
         boolean ends = row <= lowestRow
                 || thin.isPresent()
-                || (fullParts.cardinality() == partsHeld && (crossTable == null || crossTable.linksAll()));
+                || (fullParts.cardinality() == partsHeld
+                        && (crossTable == null || crossTable.isSettled(division.snapshot())));
         if (ends) {
             partsWithRows = counts.size();
             forgetRows();
