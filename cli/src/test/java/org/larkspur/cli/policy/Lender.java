@@ -36,6 +36,7 @@ import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -98,7 +99,7 @@ final class Lender implements AutoCloseable {
 
     void publishUnlessHeldBack(SortedMap<Long, Loan> next) throws IOException {
         try {
-            store.publish(export(next));
+            store.publishAndReport(export(next), DroppedRows.ALLOW);
             book = next;
         } catch (ImportException heldBack) {
             assertThat(heldBack).hasMessageContaining("TOO_FEW_ROWS");

@@ -410,12 +410,13 @@ final class Attempts {
                             question.threshold()),
                     rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
+            lease.script().chargeRecipesTo(evaluator.keptBy(attempt));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
         var _ = verdicts.whenComplete((found, failure) -> {
             reading.close();
-            admission.finish(need);
+            admission.finish(attempt, need);
             suspects.end(attempt.job());
             if (failure == null && found.stream().noneMatch(Verdict.Forgotten.class::isInstance)) {
                 suspects.acquit(attempt.job());

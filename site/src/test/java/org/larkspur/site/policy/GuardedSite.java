@@ -25,6 +25,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -77,7 +78,7 @@ final class GuardedSite implements AutoCloseable {
     }
 
     void publish(SortedMap<Long, double[]> rows) throws IOException {
-        store.publish(export(rows));
+        store.publishAndReport(export(rows), DroppedRows.ALLOW);
     }
 
     Verdict sum(RowExpr terms, RowExpr... filters) {
