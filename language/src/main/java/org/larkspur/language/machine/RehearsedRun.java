@@ -15,6 +15,7 @@ import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rehearsal.CentralOperator;
+import org.larkspur.language.Rehearsal.Origin;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.builtin.LevelCodes;

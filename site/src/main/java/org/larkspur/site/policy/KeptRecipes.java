@@ -39,6 +39,12 @@ final class KeptRecipes {
     /** A test has met an outline, so this attempt gets no more of them. */
     private boolean inFull;
 
+    synchronized KeptRecipes copy() {
+        KeptRecipes copy = new KeptRecipes();
+        copy.kept.putAll(kept);
+        return copy;
+    }
+
     /** Each fragment without its keeping and its perturbed rounding, or nothing if it recalls a value that was not seen. */
     synchronized List<Optional<Fragment>> spelledOut(Work work) {
         List<Optional<Fragment>> fragments = recallAndKeep(work);
