@@ -793,6 +793,10 @@ One entry for each bug, under its id.
 | [2455](2455-a-standard-amount-by-two-more-routes.md) | A standard amount still gives its one exception, by two routes |
 | [2456](2456-a-probe-refused-for-another-sites-rows.md) | A probe of one lender was refused for another's rows, and the fixed fill moved |
 | [2457](2457-a-thin-batch-refuses-last-years-cohort.md) | Ten defaults in a new month stop default models, even of last year |
+| [2458](2458-S12-two-jobs-bins-differ-by-a-few-rows.md) | S12: two jobs' bins differed by a few rows |
+| [2459](2459-where-the-rule-is-weaker-than-its-slogan.md) | Where the rule for parts asks less than every combination |
+| [2460](2460-S5-a-site-counts-its-tied-rows.md) | S5: a row on an approved script's threshold showed in the estimated error |
+| [2461](2461-X4-masked-cells-and-new-rows.md) | X4: a masked cell was not counted among the new rows |
 | [2501](2501-T1-a-leader-without-sites-keeps-the-lead.md) | T1: A leader that has lost its links to the sites keeps the lead |
 | [2502](2502-T2-a-link-that-drops-large-packets-hangs-jobs.md) | T2: A link that drops large packets hangs jobs, with every health check green |
 | [2503](2503-T3-a-computed-name-needs-every-site.md) | T3: A script that computes a dataset's name needs every site |
