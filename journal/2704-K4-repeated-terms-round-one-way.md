@@ -6,7 +6,9 @@
 
 **Cause.** A perturbed run moves a cancelled cell as if its roundings had random signs. Those of two repeated values lean one way, and grow with the rows.
 
-**Fix.** `Total.ofTermsThatMayRepeat` moves such a cell further, by a sixteenth of the root of the rows. With the margin of 30 that covers a last place of all the terms' magnitudes. It applies to a cell that has cancelled to 2^-16 of its size, which does not happen by chance, in a table or in a product without a fitted score. The sites tell nothing new.
+**Fix.** `Total.ofTermsThatMayRepeat` gives such a cell the size of a sixteenth of its terms' magnitudes, which follow from the size that a site tells or from a table's diagonal. With the margin of 30 that covers a last place of them all. It applies to a cell that has cancelled to 2^-16 of its size, which does not happen by chance, in a table or in a product without a fitted score. The sites tell nothing new.
+
+**Tried.** At first the cell's whole size grew with the root of the rows. But where lenders differ, their parts are as large as their terms already, and at 2 billion rows that would have been 2,900 times too much. Where only the parts are known, they now count at most 32 times. So beyond 260,000 rows, a product of two different matrices that cancels only between sites is covered less well.
 
 **Considered, and not built.** The same for gradients. Their terms all differ, and with more noise a perturbed run might never reach the bound that ends its loop. Compensated products had [already failed](1790-plain-sums-compensate-each-addition.md).
 

@@ -21,6 +21,9 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
     /** The roundings of so many rows stay within the perturbed runs' margin, even if they all lean one way. */
     private static final double ROWS_WITHIN_THE_MARGIN = 256;
 
+    /** Sites whose rows differ have parts as large as their terms' magnitudes, so those are not scaled with the rows for ever. */
+    private static final double MOST_TIMES_THE_PARTS = 32;
+
     public Total(Matrix sum, double[] magnitudes) {
         this(sum, magnitudes, Optional.empty());
     }
@@ -68,13 +71,25 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
     }
 
     /**
-     * For sums whose terms may have only a few values, as centred flags do, whose roundings all lean one way. They then
-     * grow with the rows, and not with their root, which matters in a cell that has cancelled.
+     * For sums whose terms may have only a few values, as centred flags do. Their roundings lean one way, and so grow with the rows
+     * and not with their root, which matters in a cell that has cancelled. At any number of rows, such a cell's size becomes about
+     * a sixteenth of its terms' magnitudes.
+     *
+     * @param likely what each cell would be if the signs of its terms were random, or zero where that is not known
      */
-    public Total ofTermsThatMayRepeat(long rows) {
+    public Total ofTermsThatMayRepeat(long rows, List<Matrix> likely) {
         double factor = Math.max(1, Math.sqrt(rows / ROWS_WITHIN_THE_MARGIN));
-        double[] sizes = new double[magnitudes.length];
-        Arrays.setAll(sizes, i -> hasCancelled(i) ? Math.min(factor * magnitudes[i], Double.MAX_VALUE) : magnitudes[i]);
+        double[] sizes = magnitudes.clone();
+        for (int cell = 0; cell < sizes.length; cell++) {
+            if (hasCancelled(cell)) {
+                double known = 0;
+                for (Matrix part : likely) {
+                    known += part.values()[cell];
+                }
+                double size = known > 0 ? factor * known : Math.min(factor, MOST_TIMES_THE_PARTS) * sizes[cell];
+                sizes[cell] = Math.clamp(size, sizes[cell], Double.MAX_VALUE);
+            }
+        }
         return new Total(sum, sizes, balances);
     }
 

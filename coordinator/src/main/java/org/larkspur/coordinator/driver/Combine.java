@@ -54,7 +54,11 @@ final class Combine {
             case Fragment.Cross cross
             when mayRepeatItsTerms(cross) ->
                 new Combined.Summed(Total.of(partials.cells(), partials.cancelled())
-                        .ofTermsThatMayRepeat(rows)
+                        .ofTermsThatMayRepeat(
+                                rows,
+                                cross.left().equals(cross.right())
+                                        ? likelySizesOfGram(partials, rows)
+                                        : partials.cancelled())
                         .ofProducts());
             case Fragment.Cross _, Fragment.KeptGramProduct _ ->
                 new Combined.Summed(
@@ -95,11 +99,12 @@ final class Combine {
         // Weights of zero and one add up to a count of rows, and the sites tell no sizes for them.
         if (moments.symmetric() && weightOf(heaviest) == Math.rint(weightOf(heaviest))) {
             cancelled.add(parts.stream()
-                    .map(part -> likelySizes(part.cells()))
+                    .map(part -> likelySizes(part.cells(), weightOf(part)))
                     .reduce((one, other) -> Cellwise.zip(BinaryOp.MAX, one, other))
                     .orElseThrow());
         }
         toldSizes(parts).ifPresent(cancelled::add);
+        List<Matrix> likely = List.copyOf(cancelled);
         List<Matrix> moved =
                 parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList();
         // A site whose pivot was far off has rounded its cells at that size.
@@ -114,7 +119,8 @@ final class Combine {
         Total total = Total.of(moved, cancelled);
         // A diagonal tells the sizes of balanced columns by itself.
         Total told = moments.symmetric() ? new Total(total.sum(), total.magnitudes()) : total.withAllBalances();
-        return new Combined.Tabled(heaviest.leftPivot(), heaviest.rightPivot(), told.ofTermsThatMayRepeat(rows));
+        return new Combined.Tabled(
+                heaviest.leftPivot(), heaviest.rightPivot(), told.ofTermsThatMayRepeat(rows, likely));
     }
 
     /** Those of a fit's gradient do not, since they rest on a score, or on a recipe that its loop has made long. */
@@ -125,12 +131,17 @@ final class Combine {
                 && steps.stream().noneMatch(step -> step.op().unperturbed() instanceof RowOp.Product);
     }
 
+    private static List<Matrix> likelySizesOfGram(Partials partials, long rows) {
+        return partials.cells().stream()
+                .map(gram -> likelySizes(gram, (double) rows))
+                .toList();
+    }
+
     /** What each cell of an unweighted X'X would be if the signs of its terms were random. The diagonal tells. */
-    private static Matrix likelySizes(Matrix gram) {
-        double rows = Math.max(1, gram.get(gram.rows() - 1, gram.cols() - 1));
+    private static Matrix likelySizes(Matrix gram, double rows) {
         double[] norms = new double[gram.rows()];
         Arrays.setAll(norms, i -> Double.isFinite(gram.get(i, i)) ? Math.sqrt(Math.abs(gram.get(i, i))) : 0);
-        double perRow = 1 / Math.sqrt(rows);
+        double perRow = 1 / Math.sqrt(Math.max(1, rows));
         return Cellwise.tabulate(gram.rows(), gram.cols(), (i, j) -> norms[i] * norms[j] * perRow);
     }
 
