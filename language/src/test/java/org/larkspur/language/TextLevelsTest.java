@@ -118,6 +118,11 @@ class TextLevelsTest {
     }
 
     @Test
+    void aDateCanBeWritten() {
+        assertThat(run("write(X[, 3], 'n')")).isEqualTo(run("write(sum(X[1, 3]), 'n')"));
+    }
+
+    @Test
     void aTableWithADateIsCappedByANumberThatSpellsNone() {
         assertThat(run("write(sum(min(X[, 3:4], 2e7) == 2e7), 'n')")).isEqualTo(4);
     }

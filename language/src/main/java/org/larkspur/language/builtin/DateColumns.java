@@ -10,9 +10,9 @@ import org.larkspur.language.value.Value;
 final class DateColumns {
     private DateColumns() {}
 
-    /** The result of a built-in, with the columns marked that hold dates. */
+    /** The result of a built-in, with the columns marked that hold dates. It is null for one such as {@code write}. */
     static Value after(Call call, Value result) {
-        int width = TextColumns.width(result);
+        int width = result == null ? 0 : TextColumns.width(result);
         if (IntStream.range(0, width).noneMatch(at -> givesDate(call, at))) {
             return result;
         }
