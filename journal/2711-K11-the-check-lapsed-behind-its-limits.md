@@ -24,4 +24,4 @@ A replay that ends early (K22) and a whole sum in a late turn were read again. E
 
 **Cost.** A job that divides by a rounded difference now fails under an approval that does not admit its check. A site reads checks of 16,384 steps, in place of 1,024.
 
-**Test.** `BehindLimitsTest` puts the scripts that must be refused, now with eight windows, behind five limits, and with `-Dall=true` behind three slow ones too. Behind those three, a sample was run. `CentralRoundingTest` and `LateSignsTest` have the chaos and the close call.
+**Test.** `BehindLimitsTest` puts the scripts that must be refused, now with eight windows, behind five limits, and with `-Dall=true` behind three slow ones too. Behind those three every fifth script was run, and 32 of 33 jobs were refused. The other tests a mean for 3e-16. It was checked, but its measured range there ends at 2.4e-16, so that case fails with `-Dall=true`. `CentralRoundingTest` and `LateSignsTest` have the chaos and the close call.
