@@ -11,12 +11,16 @@ import org.larkspur.algebra.catalog.Column;
 
 /**
  * Finds the lines of a text file that are laid out unlike its rows: headings, notes, and summaries such as "Average". A line has a
- * label if it has words that are new to their column. What they say does not matter, and a label alone refuses nothing.
+ * label if it has words that are new to their column. Above the last line, a label alone refuses nothing.
  */
 final class LabelledLines {
     /** As spreadsheets call their last line of sums. */
     private static final Pattern TOTAL = Pattern.compile(
             "(?iu)((grand )?total[est]?( g[eé]n[eé]ral)?|totaal|sum|summe|gesamt(summe|ergebnis)?|итого|合計|合计) ?:?");
+
+    /** Among names, nothing else tells a last line of round medians from a loan. */
+    private static final Pattern STATISTIC =
+            Pattern.compile("(?i)((weighted )?(average|avg|mean)|median|min(imum)?|max(imum)?|count)[.:]?");
 
     private static final int COLUMNS_WATCHED = 4;
     private static final int HEADINGS_COMPARED = 1000;
@@ -60,14 +64,14 @@ final class LabelledLines {
 
     /** Whether the last line is the table's totals, and no row. A draft reads no numbers, and leaves it to the import to check them. */
     boolean isTotal(List<String> texts, double[] cells, boolean hasKey) {
-        return !hasKey && (keyed || beginsWithTotal(texts)) && (drafting || totals.areIn(cells, 2));
+        return !hasKey && (keyed || beginsWith(TOTAL, texts)) && (drafting || totals.areIn(cells, 2));
     }
 
-    private boolean beginsWithTotal(List<String> texts) {
+    private boolean beginsWith(Pattern label, List<String> texts) {
         return texts.stream()
                 .filter(LabelledLines::isWords)
                 .limit(1)
-                .anyMatch(text -> TOTAL.matcher(text).matches() && !levels.contains(text));
+                .anyMatch(text -> label.matcher(text).matches() && !levels.contains(text));
     }
 
     /** Whether it needs to see the lines. */
@@ -83,6 +87,7 @@ final class LabelledLines {
     boolean add(List<String> texts, double[] cells, long line, boolean last) throws ImportException {
         boolean labelled = false;
         boolean standsOut = false;
+        boolean unique = true;
         boolean bare = !keyed && !hasBareRows && texts.size() > 1 && isBare(texts);
         for (int n = 0; n < watched.length; n++) {
             String text = texts.get(watched[n]);
@@ -91,18 +96,21 @@ final class LabelledLines {
                 noteBare(text, column.isNew(text), texts.size() > 2 || !column.isFreeText(), line);
                 labelled = true;
             } else if (!text.isEmpty()) {
-                boolean label = column.add(text, line) < 2 && text.chars().anyMatch(Character::isLetter);
+                long above = column.add(text, line);
+                boolean label = above < 2 && text.chars().anyMatch(Character::isLetter);
                 labelled |= label;
+                unique &= above == 0 && column.hasOneLoneForm();
                 standsOut |= label && !column.isFreeText() && !levels.contains(text);
             }
         }
         int gaps = labelled && texts.contains("") ? totals.firstGapsIn(cells) : 0;
-        if ((gaps > 0 && totals.areIn(cells, 3)) || (last && labelled && beginsWithTotal(texts))) {
+        if ((gaps > 0 && totals.areIn(cells, 3))
+                || (last && labelled && (beginsWith(TOTAL, texts) || (!keyed && beginsWith(STATISTIC, texts))))) {
             requireNone();
             throw totals.maybeSummary(line);
         }
         boolean odd = standsOut
-                ? gaps > 0 || totals.isFarExceededBy(cells)
+                ? unique || gaps > 0 || totals.isFarExceededBy(cells)
                 : last && cells.length > 1 && 2 * gaps >= cells.length;
         if (odd && !keyed && rows >= FEWEST_ROWS) {
             firstClosing = firstClosing == 0 ? line : firstClosing;

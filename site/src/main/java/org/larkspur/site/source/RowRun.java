@@ -9,7 +9,7 @@ import org.larkspur.site.source.SummaryRows.Row;
 final class RowRun {
     private static final int FEWEST_ROWS = 4;
 
-    /** A summary may have a few numbers that are no statistic of their own column, such as a weighted mean. */
+    /** A summary may have a few numbers that are no statistic of their own column, such as a weighted mean. With a label, half may be so. */
     private static final int MOST_UNEXPLAINED = 2;
 
     private static final double NO_MATCH = Double.POSITIVE_INFINITY;
@@ -54,7 +54,7 @@ final class RowRun {
         int closest = -1;
         double least = 1;
         double second = 1;
-        for (int n = 0; n < columns.length && unexplained <= MOST_UNEXPLAINED; n++) {
+        for (int n = 0; n < columns.length && unexplained <= MOST_UNEXPLAINED + (anyStatistic ? matched : 0); n++) {
             if (!Double.isFinite(row.numbers[n])
                     || columns[n].count() < (anyStatistic ? FEWEST_ROWS : Totals.FEWEST_TERMS)) {
                 continue;
@@ -73,7 +73,7 @@ final class RowRun {
                 closest = n;
             }
         }
-        if (unexplained > Math.min(matched, MOST_UNEXPLAINED)) {
+        if (unexplained > (anyStatistic ? matched : Math.min(matched, MOST_UNEXPLAINED))) {
             return 1;
         }
         return unexplained == 0 ? least * second : least * (matched + unexplained);

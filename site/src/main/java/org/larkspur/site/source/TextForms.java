@@ -25,6 +25,7 @@ final class TextForms {
     private final Set<String> codes = new HashSet<>();
     private final BitSet codeCharacters = new BitSet();
     private int codesSampled;
+    private int loneForms;
     private long cells;
 
     /** @return how many cells above had its form */
@@ -37,11 +38,20 @@ final class TextForms {
             text.chars().forEach(codeCharacters::set);
         }
         Form form = forms.size() < MOST_FORMS ? forms.computeIfAbsent(name, _ -> new Form(line)) : forms.get(name);
-        return form == null ? 0 : form.cells++;
+        if (form == null) {
+            return 0;
+        }
+        loneForms += form.cells == 0 ? 1 : form.cells == 1 ? -1 : 0;
+        return form.cells++;
     }
 
     boolean isNew(String text) {
         return !forms.containsKey(formOf(text));
+    }
+
+    /** Whether every form but one has come more than once. */
+    boolean hasOneLoneForm() {
+        return loneForms == 1;
     }
 
     /** Names, say, among which new words are no sign of anything. */

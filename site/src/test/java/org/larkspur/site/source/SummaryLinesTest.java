@@ -48,6 +48,7 @@ class SummaryLinesTest {
             number | 450 | 0   | 450 | Suurin,,MAX,5.43
             number | 450 | 0   | 450 | 90th percentile,,45000,
             number | 450 | 0   | 450 | Whole bank,,99000000,5.43
+            number | 450 | 0   | 450 | Painotettu keskiarvo,,31000,5.43
             number | 0   | 0   | 1   | North,,,
             number | 150 | 0   | 1   | Region 2: South,,,
             """)
@@ -73,6 +74,15 @@ class SummaryLinesTest {
             rows.add(at, word + ",77" + at + ",1234.5,4.5");
             assertThat(read("number", rows).rows()).hasSize(rows.size());
         }
+    }
+
+    @Test
+    void aLastLineOfRoundMediansAmongNamesIsNamed() throws IOException {
+        write(folder.resolve("loans.schema.json"), "{\"skip\": [\"who\"]}");
+        write(
+                folder.resolve("loans.csv"),
+                lines("who,amount", 300, row -> word(row) + "," + number(2)) + "Median,8500\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("line 302 looks like");
     }
 
     @Test
