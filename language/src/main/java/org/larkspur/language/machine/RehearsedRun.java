@@ -15,6 +15,7 @@ import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
 import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Rehearsal.CentralOperator;
+import org.larkspur.language.Rehearsal.Origin;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.builtin.LevelCodes;
@@ -73,6 +74,11 @@ final class RehearsedRun extends Run implements Rehearsal {
         return progress;
     }
 
+    static void supplyZeros(Demand demand) {
+        demand.supply(
+                Matrix.filled(demand.fragment().resultRows(), demand.fragment().resultCols(), 0));
+    }
+
     /** See {@link Script#certainRounds}. */
     int countCertainRounds(Predicate<Demand> counts, int enough) {
         int rounds = 0;
@@ -81,8 +87,7 @@ final class RehearsedRun extends Run implements Rehearsal {
                     && advance() instanceof Progress.Waiting(List<Demand> demands)
                     && !trace.hasGuessed()) {
                 rounds += demands.stream().anyMatch(counts) ? 1 : 0;
-                demands.forEach(demand -> demand.supply(Matrix.filled(
-                        demand.fragment().resultRows(), demand.fragment().resultCols(), 0)));
+                demands.forEach(RehearsedRun::supplyZeros);
             }
             return rounds;
         } finally {

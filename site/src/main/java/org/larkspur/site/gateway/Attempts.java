@@ -256,7 +256,7 @@ final class Attempts {
         Optional<Refusal> objection = permit.objection();
         return objection.isPresent()
                 ? new Refused<>(objection.get())
-                : serve(lease, purpose, request.payingFor(permit.probes()), permit);
+                : serve(lease, purpose, request.payingFor(permit.probesFor(request.work())), permit);
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
@@ -384,7 +384,14 @@ final class Attempts {
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
             boolean passed = lease.script().hasPassed(screen);
-            ScreenedWork screening = ScreenedWork.of(request.work(), screen, passed ? List.of() : screen.probes());
+            ScreenedWork screening = ScreenedWork.of(
+                    request.work(),
+                    screen,
+                    lease.script()
+                            .probesFor(
+                                    request.work(),
+                                    question.approvals(),
+                                    reading.snapshot().holdings()));
             CompletableFuture<List<Verdict>> evaluation = evaluator.evaluate(
                     attempt,
                     lease.analyst(),
@@ -396,18 +403,20 @@ final class Attempts {
                     partRule.applyTo(
                             evaluation,
                             screening.admitted(),
+                            screening.probes().size(),
                             lease.script(),
                             question.approvals(),
                             reading.snapshot(),
                             question.threshold()),
                     rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
                     () -> lease.script().passed(screen));
+            lease.script().chargeRecipesTo(evaluator.keptBy(attempt));
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
         var _ = verdicts.whenComplete((found, failure) -> {
             reading.close();
-            admission.finish(need);
+            admission.finish(attempt, need);
             suspects.end(attempt.job());
             if (failure == null && found.stream().noneMatch(Verdict.Forgotten.class::isInstance)) {
                 suspects.acquit(attempt.job());
