@@ -6,7 +6,7 @@
 
 **Cause.** The extra cell was taken for a trailing separator. The two forms cannot always be told apart.
 
-**Fix.** If the first cells could be row names, the import stops, and the new setting `row_names` decides. They could if they all differ, are whole numbers or quoted, and leave a possible key.
+**Fix.** If the first cells could be row names, the import stops, and the new setting `row_names` decides. They could if they all differ, and leave a possible key. Asking also for whole numbers or quotes missed names like `1.1`, which R gives to repeated rows (`rowNamesMayHaveAnyForm`).
 
 **Test.** `EachRowOnceTest.rowNamesAreNotTakenForTheFirstColumn`.
 

@@ -15,6 +15,10 @@ final class ColumnSamples {
         this.rows = rows;
     }
 
+    int size(int column) {
+        return cellsOf(column).length;
+    }
+
     /** The chance that two of the column's cells are equal, as round amounts often are. */
     double repeats(int column) {
         return repeats.computeIfAbsent(column, _ -> {

@@ -105,7 +105,11 @@ final class CsvReader extends FormatReader {
             this.unnamed = IntStream.range(1, header.size())
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
-            this.totals = new Totals(fields, keyAt >= 0, format().rows() != null, "line");
+            long values = fields.stream()
+                    .filter(field -> field.kind() != Column.Kind.TEXT)
+                    .count();
+            boolean hasText = header.size() > values + (keyAt < 0 ? 0 : 1);
+            this.totals = new Totals(fields, keyAt >= 0, format().rows() != null, hasText, "line");
             this.labelled = new LabelledLines(header, fields, totals, format().rows() != null);
         }
 

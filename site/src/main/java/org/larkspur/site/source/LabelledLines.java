@@ -105,7 +105,7 @@ final class LabelledLines {
         }
         int gaps = labelled && texts.contains("") ? totals.firstGapsIn(cells) : 0;
         if ((gaps > 0 && totals.areIn(cells, 3))
-                || (last && labelled && (beginsWith(TOTAL, texts) || (!keyed && beginsWith(STATISTIC, texts))))) {
+                || (last && labelled && (beginsWith(TOTAL, texts) || beginsWith(STATISTIC, texts)))) {
             requireNone();
             throw totals.maybeSummary(line);
         }

@@ -196,7 +196,7 @@ final class ParquetReader extends FormatReader {
             }
         }
         boolean keyed = hasKeys();
-        Totals totals = new Totals(fields, keyed, format.rows() != null, "row");
+        Totals totals = new Totals(fields, keyed, format.rows() != null, false, "row");
         long[] rows = {0};
         try {
             ParquetRows.send(

@@ -9,6 +9,9 @@ import org.larkspur.site.source.SummaryRows.Row;
 final class RowRun {
     private static final int FEWEST_ROWS = 4;
 
+    /** In a shorter run, too many of the cells are an extreme or a median. */
+    private static final int FEWEST_RANKED = 20;
+
     /** A summary may have a few numbers that are no statistic of their own column, such as a weighted mean. With a label, half may be so. */
     private static final int MOST_UNEXPLAINED = 2;
 
@@ -94,22 +97,22 @@ final class RowRun {
             return chanceOfValue(number, n, 1, column.count());
         } else if (!anyStatistic) {
             return NO_MATCH;
-        } else if (column.isExtreme(number) || number == (double) column.count()) {
-            // A sorted column's next cell may equal its extreme, and a row's number is the count of those above.
+        } else if (column.isExtreme(number) || number == (double) column.count() || isMedian(number, n)) {
+            // A borrower's two loans may share a value, and a row's number is the count of those above.
             boolean continues =
                     Math.abs(number - latest.numbers[n]) <= 1 || Math.abs(number - kept.getFirst().numbers[n]) <= 1;
-            return continues ? 1 : chanceOfValue(number, n, 2, 1);
-        } else if (RunStatistics.shows(number, column.deviation()) || isMedian(number, n)) {
-            return chanceOfValue(number, n, 2, 1);
+            return continues || column.count() < FEWEST_RANKED
+                    ? 1
+                    : chanceOfValue(number, n, 2, Math.min(1, (double) column.count() / samples.size(n)));
         }
-        return NO_MATCH;
+        return RunStatistics.shows(number, column.deviation()) ? chanceOfValue(number, n, 1, 1) : NO_MATCH;
     }
 
     /**
      * @param own how many of the column's cells have this value if it is the statistic
      * @param finer how many times as many values the statistic can take as a cell
      */
-    private double chanceOfValue(double number, int n, int own, long finer) {
+    private double chanceOfValue(double number, int n, int own, double finer) {
         double chance = columns[n].chanceWithin(distance(number, number));
         return chance > 0.1
                 ? 1

@@ -19,6 +19,9 @@ final class SummaryRows {
     private static final int CELLS_BESIDE_A_LABEL = 1 << 12;
     private static final double MOST_CHANCE = 5e-4;
 
+    /** A line with a key is a loan, unless it has a label and its numbers leave no real doubt. */
+    private static final double MOST_CHANCE_WITH_A_KEY = 5e-5;
+
     /** The tries that a row without a label counts for. */
     private static final int UNLABELLED = 10;
 
@@ -35,6 +38,7 @@ final class SummaryRows {
     }
 
     private final int[] numeric;
+    private final boolean keyed;
     private final int mostFirst;
     private final List<Row> first = new ArrayList<>();
     private final Deque<Row> last = new ArrayDeque<>();
@@ -42,7 +46,8 @@ final class SummaryRows {
     private final RowRun aboveLast;
 
     /** @param numeric the positions in a row of its numbers */
-    SummaryRows(int[] numeric) {
+    SummaryRows(int[] numeric, boolean keyed) {
+        this.keyed = keyed;
         this.numeric = numeric;
         this.mostFirst = Math.min(MOST_FIRST_ROWS, FIRST_CELLS / numeric.length);
         this.aboveLast = new RowRun(numeric.length, mostFirst, samples);
@@ -74,7 +79,7 @@ final class SummaryRows {
         long labels = 0;
         for (Row row : first) {
             boolean followed = row.labelled && ++labels <= LABELS_FOLLOWED;
-            if (above.chanceOf(row, followed) * (followed ? labels : UNLABELLED * (above.rows() + 1)) < MOST_CHANCE) {
+            if (isSummary(row, above, followed, followed ? labels : UNLABELLED * (above.rows() + 1))) {
                 return row.line;
             }
             above.add(row);
@@ -109,7 +114,7 @@ final class SummaryRows {
             run.add(beside.get(length - 1));
             boolean atLabel = (length == beside.size() || beside.get(length).labelled) && ++ends <= LABELS_FOLLOWED;
             long tries = rowsTried * (atLabel ? ends : (long) UNLABELLED * length);
-            if (run.chanceOf(row, row.labelled && atLabel) * tries < MOST_CHANCE) {
+            if (isSummary(row, run, row.labelled && atLabel, tries)) {
                 return true;
             }
         }
@@ -121,12 +126,16 @@ final class SummaryRows {
         long labels = last.stream().filter(row -> row.labelled).count();
         for (; !last.isEmpty(); aboveLast.add(last.remove())) {
             for (Row row : last) {
-                if (aboveLast.chanceOf(row, row.labelled) * (row.labelled ? labels : UNLABELLED * LAST_ROWS / 2)
-                        < MOST_CHANCE) {
+                if (isSummary(row, aboveLast, row.labelled, row.labelled ? labels : UNLABELLED * LAST_ROWS / 2)) {
                     return row.line;
                 }
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    private boolean isSummary(Row row, RowRun run, boolean anyStatistic, long tries) {
+        return (row.labelled || !keyed)
+                && run.chanceOf(row, anyStatistic) * tries < (keyed ? MOST_CHANCE_WITH_A_KEY : MOST_CHANCE);
     }
 }

@@ -26,15 +26,17 @@ final class Totals {
     private final SubtotalSearch subtotals;
     private final SummaryRows summaries;
     private final long[] gaps;
+    private final boolean keyed;
     private final boolean counted;
     private final String unit;
 
     /**
      * @param keyed whether the rows have keys, which a subtotal would lack
      * @param counted whether the owner has stated their number, which a total would exceed
+     * @param hasLabels whether any row may have a label
      * @param unit what a place in the file counts: lines or rows
      */
-    Totals(List<FormatReader.Field> fields, boolean keyed, boolean counted, String unit) {
+    Totals(List<FormatReader.Field> fields, boolean keyed, boolean counted, boolean hasLabels, String unit) {
         this.counted = counted;
         this.unit = unit;
         this.fields = fields;
@@ -47,7 +49,9 @@ final class Totals {
         this.lineOfLargest = new long[fields.size()];
         this.terms = new long[fields.size()];
         this.subtotals = keyed || counted || numeric.length == 0 ? null : new SubtotalSearch(numeric, fields.size());
-        this.summaries = counted || numeric.length == 0 ? null : new SummaryRows(numeric);
+        this.summaries =
+                counted || (keyed && !hasLabels) || numeric.length == 0 ? null : new SummaryRows(numeric, keyed);
+        this.keyed = keyed;
         this.gaps = new long[fields.size()];
     }
 
@@ -65,7 +69,7 @@ final class Totals {
             subtotals.add(cells, line);
         }
         if (summaries != null) {
-            summaries.add(cells, line, labelled || firstGapsIn(cells) > 0);
+            summaries.add(cells, line, labelled || (!keyed && firstGapsIn(cells) > 0));
             for (int at = 0; at < gaps.length; at++) {
                 gaps[at] += Double.isNaN(cells[at]) ? 1 : 0;
             }

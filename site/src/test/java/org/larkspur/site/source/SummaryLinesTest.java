@@ -38,7 +38,6 @@ class SummaryLinesTest {
     @CsvSource(delimiter = '|', textBlock = """
             key    | 150 | 0   | 150 | North Total,150,SUM,5.43
             key    | 300 | 150 | 300 | Yhteensä,150,SUM,
-            key    | 150 | 0   | 150 | North,7,SUM,5.43
             key    | 450 | 0   | 450 | Count,450,450,450
             key    | 450 | 0   | 450 | Total,450,9000,5.5
             number | 0   | 0   | 150 | North Average,,MEAN,5.43
@@ -83,6 +82,23 @@ class SummaryLinesTest {
                 folder.resolve("loans.csv"),
                 lines("who,amount", 300, row -> word(row) + "," + number(2)) + "Median,8500\n");
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("line 302 looks like");
+    }
+
+    @Test
+    void aLineWithAKeyAndNoLabelIsALoanWhateverItAddsUpTo() throws IOException {
+        List<String> rows = loans();
+        rows.add(150, "North,7," + cents(DoubleStream.of(amounts).limit(150).sum()) + ",");
+        assertThat(read("key", rows).rows()).hasSize(451);
+    }
+
+    @Test
+    void aBorrowersSecondLoanIsNoMedian() throws IOException {
+        write(folder.resolve("loans.schema.json"), "{\"skip\": [\"who\"]}");
+        amounts[0] = 25_000.37;
+        write(
+                folder.resolve("loans.csv"),
+                lines("who,income", 6000, row -> word(row / 2) + "," + (row < 900 ? amounts[row / 2] : row + 0.25)));
+        assertThat(Export.in(folder).rows()).hasSize(6000);
     }
 
     @Test
