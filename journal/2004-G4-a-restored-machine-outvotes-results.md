@@ -32,7 +32,11 @@ With no peer left that knows better, the later jobs were still 404. The sites' f
 An index in Raft's log would not do either: each restart adds an entry, so a refused ledger would grow past its witness. So the database counts the writes of each term, the leader sends that count with each beat and each
 `Open`, and a site repeats the last one to a coordinator that greets it (`LedgerWitness`, `SiteWitnesses`). Any job that reached a site is thus witnessed. Nothing waits for the site's write.
 
-The comparison must come before the first term, and before the receipt is renewed, or one more restart would pass. A ledger that was restored or salvaged with consent is not judged until it has led again.
+The comparison must come before the first term, and before the receipt is renewed, or one more restart would pass.
+
+An independent model-run test of this found three faults, all mended. Followers kept a used `accept-loss`, which passed a later rollback. They also kept what the sites had said at their start, and after a restore
+refused a sound ledger if an earlier leader's clock had been ahead. A follower now drops both once it sees a leader serve. And a ledger that was just upgraded or restored was not judged at all, so a snapshot of that moment
+always passed. A restore now notes its time, and gives up only the terms before it (`LastBeginning`). Telling histories apart by the mark of the loss was rejected: a second restore of one backup has the same mark.
 
 Cost: after its machine restarts, a lone coordinator accepts no job until a site has connected, and waits 6 s more if another is down. About 12 bytes in each beat and `Open`, and one more field in the database's head.
 It cannot be mended where every site that saw the later ledger is down, short of waiting for all sites at each restart, which would break promise 5. Tests: `OldLedgerTest`, `LedgerWitnessTest`.

@@ -12,6 +12,7 @@ are ranked by that. If both disks have served something that the other lacks, no
 
 **Mended: with both disks old, a format that changed no row was lost in silence,** and the next month was misread: a mean of 303 for 504. A version's name does not cover its schemas, and must not, or a new format would end running jobs' repeats.
 So `NumberedVersion` has a keyed hash of them too. It leaves out the remembered order of columns and the stated count of rows, or one full export could never match a series of appends. Cost: 19 bytes in an announcement. Records from before have no hash, and match any.
+A further model-run test found that `publish` took the ledger's word on the version for its word on such a format, and so neither waited nor warned. The leader now confirms the publication's number.
 
 **Mended: after catching up from `state_dir`, the next publication was refused once for each remembered table.** The history came back without its fingerprints. Waiving those comparisons unasked would let a lost disk switch rule 7 off.
 So the state disk keeps a copy of them (`RememberedTables`), at 16 bytes for each row of a segment that is no longer served. If both copies are lost, one refusal names every waiver.

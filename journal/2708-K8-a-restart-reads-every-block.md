@@ -20,10 +20,12 @@ Versions are compared by their blocks' checksums, and only from the first that d
 **Measured** by `python3 -m verification.benchmarks.restart --trials 3`, from the command that starts a killed site until a job on a small dataset has completed. The large table has 400 dense columns, and is dropped from the page cache.
 The cluster had three cores of a busy machine.
 
-| Rows | Table | Seconds, median and range | Read by the site, its jars included |
-|---|---|---|---|
-| 60,000 | 0.19 GB | 8.7 (8.0 to 8.9) | 170 MB |
-| 600,000 | 1.9 GB | 8.1 (8.0 to 8.5) | 189 MB |
+| Rows | Table | Seconds before | Seconds now | Read before, jars included | Read now |
+|---|---|---|---|---|---|
+| 60,000 | 0.19 GB | 8.5 (6.5 to 8.8) | 8.7 (8.0 to 8.9) | 256 MB | 170 MB |
+| 600,000 | 1.9 GB | 8.1 (7.7 to 8.8) | 8.1 (8.0 to 8.5) | 1,999 MB | 189 MB |
+
+Times are medians and ranges. At these sizes they do not tell the two apart: on this disk, 1.9 GB is lost in the rest of a start. The bytes do, and they are what took nine minutes at 480 GB.
 
 **Cost.** Damage beyond the first 64 MiB costs one more restart, when a job or the background check meets it. Footers still grow with the rows, at 16 bytes a block: 2.3 MB for 150 million rows.
 

@@ -111,7 +111,7 @@ final class SiteHttp implements AutoCloseable {
             boolean recorded = config.coordinators().isEmpty()
                     || store.ledger()
                             .await(
-                                    published.version(),
+                                    store.toAnnounce().publication().number(),
                                     running.get().gateway().isConnected() ? TIME_TO_CONFIRM : Duration.ZERO);
             try (Pin current = store.pinCurrent()) {
                 String warnings = ExposedColumns.warnings(

@@ -231,7 +231,9 @@ class SiteFilesTest {
     }
 
     private static void runAJob(Hub hub, SiteNode site, String name) throws Exception {
-        assertThat(site.store().ledger().await(site.store().current().version(), Duration.ofMinutes(2)))
+        assertThat(site.store()
+                        .ledger()
+                        .await(site.store().toAnnounce().publication().number(), Duration.ofMinutes(2)))
                 .isTrue();
         try (Federation job = hub.open(Questions.attempt(name), Questions.SUBMISSION, Set.of(LOANS))) {
             assertThat(Questions.ask(job, Questions.firstColumnOf(LOANS))).hasSize(1);

@@ -217,8 +217,9 @@ final class Member {
     }
 
     private Wire.Beat.Builder confirming(Wire.Beat.Builder beat) {
-        recorded.ifPresent(durable -> beat.setRecordedVersion(durable.version().name())
-                .setRecordedProposal(durable.publication().proposal()));
+        recorded.ifPresent(
+                durable -> beat.setRecordedPublication(durable.publication().number())
+                        .setRecordedProposal(durable.publication().proposal()));
         return beat;
     }
 

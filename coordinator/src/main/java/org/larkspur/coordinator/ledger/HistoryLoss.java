@@ -20,7 +20,13 @@ public final class HistoryLoss {
     public static void record(Path database) throws IOException {
         try (JobTable table = new JobTable(database)) {
             table.resumeFrom(
-                    table.progress(), table.clock(), Map.of(KEY, next(table).value()));
+                    table.progress(),
+                    table.clock(),
+                    Map.of(
+                            KEY,
+                            next(table).value(),
+                            LastBeginning.KEY,
+                            new LastBeginning(0, System.currentTimeMillis()).encode()));
             table.commit(table.lastEntry());
             table.flush();
         }

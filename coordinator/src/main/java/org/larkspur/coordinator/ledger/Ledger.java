@@ -35,8 +35,8 @@ public final class Ledger implements Closeable {
     private final LedgerConfig config;
     private final SiteWitnesses witnesses;
     private Thread watcher;
-    private long termAwaitedIn;
-    private boolean hasLed;
+    private long startedAt;
+    private boolean isCurrent;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
 
@@ -49,9 +49,7 @@ public final class Ledger implements Closeable {
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
         replica.expectToServe(() -> leaderTerm != null || awaitsSites());
-        if (!config.isAlone()) {
-            witnesses.waitOnlyBrieflyFrom(System.nanoTime());
-        }
+        startedAt = System.nanoTime();
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
@@ -249,7 +247,8 @@ public final class Ledger implements Closeable {
                 replica.checkRecoveryGuard();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
-                } else if (awaitsSites() && table().term() != termAwaitedIn) {
+                } else if (followsALeaderThatServes()) {
+                    isCurrent = true;
                     witnesses.open();
                 }
             } catch (InterruptedException _) {
@@ -269,14 +268,26 @@ public final class Ledger implements Closeable {
 
     /** @return false if the ledger may lack jobs, and goes on by the operator's consent */
     private boolean requireWordOfSites(Leadership leadership) throws IOException {
-        termAwaitedIn = table().term();
+
         if (isNew()) {
             witnesses.requireNoEarlierLedger(leadership.reports());
         }
-        return hasLed
+        LastBeginning last = LastBeginning.in(table());
+        if (!config.isAlone() || last.raftTerm() == 0) {
+            witnesses.waitOnlyBrieflyFrom(startedAt);
+        }
+        return isNew()
+                || isCurrent
                 || replica.isKnownCurrent()
-                || !SiteWitnesses.canJudge(table())
-                || witnesses.requireCurrent(table().progress(), leadership.reports(), System.nanoTime());
+                || witnesses.requireCurrent(table().progress(), last, leadership.reports(), System.nanoTime());
+    }
+
+    /** That leader has had the sites' word. */
+    private boolean followsALeaderThatServes() {
+        DivisionInfo raft = replica.info();
+        return raft.isFollower()
+                && raft.getLeaderId() != null
+                && LastBeginning.in(table()).raftTerm() == raft.getCurrentTerm();
     }
 
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
@@ -295,11 +306,11 @@ public final class Ledger implements Closeable {
                 LOG.error("going on without any later jobs, on the operator's word");
                 held.commit(HistoryLoss.next(table()), Map.of());
             }
-            hasLed = true;
+            isCurrent = true;
             replica.takeAsCurrent();
             held.startComparison();
             var _ = held.submit(HistoryLoss.asKnownTo(table()));
-            var _ = held.submit(SiteWitnesses.told(table()));
+            var _ = held.submit(new Command.Put(LastBeginning.KEY, new LastBeginning(raftTerm, 0).encode()));
             leadership.lead(held);
             leaderTerm = held;
             witnesses.open();

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,9 +19,6 @@ import org.larkspur.protocol.codec.LedgerProgress;
 final class SiteWitnesses {
     /** For the sites that are running to connect. */
     private static final Duration DIALLING = Duration.ofSeconds(6);
-
-    /** Holds the {@link HistoryLoss} mark under which a leader last told the sites of its progress. */
-    private static final String TOLD = "ledger/told-to-sites";
 
     enum State {
         OPEN,
@@ -42,15 +38,6 @@ final class SiteWitnesses {
         consentedAtStart = Files.exists(consent);
     }
 
-    /** False from an upgrade, a restore or an accepted loss until the next leader term. */
-    static boolean canJudge(JobTable table) {
-        return Arrays.equals(table.valuesWithPrefix(TOLD).get(TOLD), told(table).value());
-    }
-
-    static Command.Put told(JobTable table) {
-        return new Command.Put(TOLD, HistoryLoss.asKnownTo(table).value());
-    }
-
     State state() {
         return state;
     }
@@ -60,7 +47,7 @@ final class SiteWitnesses {
         return Optional.of(reason).filter(_ -> state != State.OPEN);
     }
 
-    /** One of several coordinators has its peers for witnesses, so it waits only for the sites that connect soon after this. */
+    /** For a coordinator that has its peers for witnesses, or whose ledger the sites may know nothing of. */
     void waitOnlyBrieflyFrom(long nanos) {
         dialledSince = OptionalLong.of(nanos);
     }
@@ -91,9 +78,13 @@ final class SiteWitnesses {
      * @return false if the ledger may lack jobs, and goes on by the operator's consent
      * @throws IOException that says what is awaited, unless the ledger may go on
      */
-    boolean requireCurrent(LedgerProgress own, Map<SiteId, Optional<SiteReport>> reports, long nanos)
+    boolean requireCurrent(
+            LedgerProgress own, LastBeginning last, Map<SiteId, Optional<SiteReport>> reports, long nanos)
             throws IOException {
-        List<String> ahead = saying(reports, report -> report.progress().isAfter(own));
+        List<String> ahead = saying(
+                reports,
+                report ->
+                        report.progress().isAfter(own) && !last.givesUp(report.progress(), System.currentTimeMillis()));
         if (dialledSince.isEmpty()
                 && !saying(reports, report -> report.progress().isAfter(LedgerProgress.NONE))
                         .isEmpty()) {
@@ -120,13 +111,11 @@ final class SiteWitnesses {
                 "If no site can be started, create the file " + consent);
     }
 
-    /** The ledger has a leader term, here or elsewhere. */
+    /** The ledger has a leader term, here or elsewhere. A consent that stayed would count for some later loss. */
     void open() throws IOException {
         consentedAtStart = false;
-        if (state != State.OPEN) {
-            Files.deleteIfExists(consent);
-            state = State.OPEN;
-        }
+        Files.deleteIfExists(consent);
+        state = State.OPEN;
     }
 
     private boolean hasConsent() {

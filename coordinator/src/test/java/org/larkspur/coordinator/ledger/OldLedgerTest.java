@@ -29,6 +29,8 @@ class OldLedgerTest {
     private static final SiteId NORTH = new SiteId("north");
     private static final SiteId SOUTH = new SiteId("south");
 
+    private static final LastBeginning SERVED = new LastBeginning(1, 0);
+
     @TempDir
     Path folder;
 
@@ -98,12 +100,13 @@ class OldLedgerTest {
 
         for (long now : List.of(0L, hour)) {
             assertThatThrownBy(() -> witnesses.requireCurrent(
-                            own, Map.of(NORTH, saw(LedgerProgress.NONE), SOUTH, Optional.empty()), now))
+                            own, SERVED, Map.of(NORTH, saw(LedgerProgress.NONE), SOUTH, Optional.empty()), now))
                     .hasMessageContaining("waits for the sites [south]");
         }
-        assertThatThrownBy(() -> witnesses.requireCurrent(own, Map.of(NORTH, saw(new LedgerProgress(7, 21))), hour))
+        assertThatThrownBy(() ->
+                        witnesses.requireCurrent(own, SERVED, Map.of(NORTH, saw(new LedgerProgress(7, 21))), hour))
                 .hasMessageContaining("out of date");
-        assertThat(witnesses.requireCurrent(own, Map.of(NORTH, saw(own), SOUTH, Optional.empty()), 2 * hour))
+        assertThat(witnesses.requireCurrent(own, SERVED, Map.of(NORTH, saw(own), SOUTH, Optional.empty()), 2 * hour))
                 .isTrue();
     }
 
@@ -116,9 +119,57 @@ class OldLedgerTest {
         Map<SiteId, Optional<SiteReport>> reports =
                 Map.of(NORTH, saw(new LedgerProgress(7, 3)), SOUTH, Optional.empty());
         for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
-            assertThatThrownBy(() -> witnesses.requireCurrent(new LedgerProgress(7, 20), reports, now))
+            assertThatThrownBy(() -> witnesses.requireCurrent(new LedgerProgress(7, 20), SERVED, reports, now))
                     .isInstanceOf(IOException.class);
         }
+    }
+
+    @Test
+    void followersSpendTheirConsentAndForgetWhatTheSitesSaidBeforeALeaderServed() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node leader = cluster.leader();
+            for (Node follower : cluster.others(leader)) {
+                Path consent = Files.createFile(follower.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+                await().until(() -> Files.notExists(consent));
+            }
+            cluster.reports = Map.of(NORTH, saw(new LedgerProgress(Long.MAX_VALUE, 0)));
+            leader.stop();
+            cluster.leader().ada().complete(1, 1);
+        }
+    }
+
+    @Test
+    void aRestoreGivesUpOnlyWhatCameBeforeIt() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            Backup.take(node.config, folder.resolve("backup"), true);
+            for (int restores = 0; restores < 2; restores++) {
+                node.ada().complete(restores, 1);
+                node.stop();
+                cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+                Backup.restore(node.config, folder.resolve("backup"));
+                Folders.copy(node.stateDir.getParent(), snapshotOf(node));
+                node.start();
+                cluster.leader();
+            }
+            String later = "/v1/jobs/" + node.ada().complete(2, 1);
+            node.stop();
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+            Folders.copy(snapshotOf(node), node.stateDir.getParent());
+
+            NewLedgerTest.assertServesNothing(startUntilRefused(cluster), later);
+        }
+    }
+
+    @Test
+    void aLedgerFromBeforeTheUpgradeIsJudgedToo() {
+        assertThatThrownBy(() -> new SiteWitnesses(folder)
+                        .requireCurrent(
+                                new LedgerProgress(7, 0),
+                                new LastBeginning(0, 0),
+                                Map.of(NORTH, saw(new LedgerProgress(8, 1))),
+                                0))
+                .hasMessageContaining("out of date");
     }
 
     private Path snapshotOf(Node node) {

@@ -182,8 +182,8 @@ final class Session {
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
         witness(beat.getTerm(), beat.getLedger());
-        if (!beat.getRecordedVersion().isEmpty()) {
-            site.recordedByALeader(new DataVersion(beat.getRecordedVersion()), beat.getRecordedProposal());
+        if (beat.getRecordedPublication() > 0) {
+            site.recordedByALeader(beat.getRecordedPublication(), beat.getRecordedProposal());
         }
         admitted = true;
         beatAt = clock.nanos();

@@ -58,9 +58,9 @@ final class SiteStatus {
     }
 
     /** A leader sends its anchor before it says this. */
-    void recordedByALeader(DataVersion version, long proposal) {
+    void recordedByALeader(long publication, long proposal) {
         provisional.confirm(log);
-        store.ledger().recorded(version, proposal);
+        store.ledger().recorded(publication, proposal);
     }
 
     boolean isRetired(DataVersion version) {

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.source.ImportException;
@@ -24,7 +23,7 @@ public final class LedgerConfirmations {
     private long proposal;
     private List<DatasetName> proposed = List.of();
     private long recordedProposal;
-    private Optional<DataVersion> recordedVersion = Optional.empty();
+    private long recordedPublication;
 
     /** For a store that belongs to a running site. One that is only being filled has nobody to ask. */
     public void requireWithin(Duration time) {
@@ -37,21 +36,21 @@ public final class LedgerConfirmations {
     }
 
     /** A leader says what the ledger has. Waits for no disk. */
-    public synchronized void recorded(DataVersion version, long ofProposal) {
-        recordedVersion = Optional.of(version);
+    public synchronized void recorded(long publication, long ofProposal) {
+        recordedPublication = publication;
         if (ofProposal == proposal) {
             recordedProposal = ofProposal;
         }
         notifyAll();
     }
 
-    synchronized boolean has(DataVersion version) {
-        return recordedVersion.equals(Optional.of(version));
+    synchronized boolean has(long publication) {
+        return recordedPublication >= publication;
     }
 
-    /** @return whether the ledger has that version by then */
-    public boolean await(DataVersion version, Duration time) throws InterruptedIOException {
-        return awaitUntil(() -> has(version), time);
+    /** @return whether the ledger has the publication of that number by then */
+    public boolean await(long publication, Duration time) throws InterruptedIOException {
+        return awaitUntil(() -> has(publication), time);
     }
 
     /** Returns once the site may serve these datasets. The proposal stands until {@link #endProposal}, even if this throws. */

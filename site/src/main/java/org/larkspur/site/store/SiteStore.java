@@ -356,7 +356,7 @@ public final class SiteStore implements AutoCloseable {
                 catchUp();
                 if (behind().isEmpty()) {
                     files.mend();
-                    boolean released = ledger.has(current().version())
+                    boolean released = ledger.has(files.record().latest().number())
                             && directory.spared().release();
                     recorder.tidy(versions.retireOld() || released);
                 }

@@ -257,7 +257,7 @@ class StoreMigrationTest {
         Files.write(loans, lines);
         try (SiteStore store = open()) {
             assertThat(files("state/tables/.*")).containsAll(tables);
-            store.ledger().recorded(store.current().version(), 0);
+            store.ledger().recorded(store.toAnnounce().publication().number(), 0);
             store.upkeep(0);
         }
         assertThat(files("state/tables/.*")).doesNotContainAnyElementsOf(tables);
@@ -347,7 +347,7 @@ class StoreMigrationTest {
             store.upkeep(0);
             store.compareWith(confirmed);
             assertThat(store.behind()).isEmpty();
-            store.ledger().recorded(store.current().version(), 0);
+            store.ledger().recorded(store.toAnnounce().publication().number(), 0);
             store.upkeep(0);
             assertThat(tables).anyMatch(Files::notExists);
         }

@@ -96,6 +96,19 @@ class MissedPublicationTest {
     }
 
     @Test
+    void theLedgersWordOnOnePublicationDoesNotCoverALaterFormat() throws IOException {
+        Disks disks = new Disks(root);
+        Path next = disks.csv("next", "loans", 1);
+        Files.writeString(next.resolve("loans.format.json"), "{\"missing\": [\"-999\"]}");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), disks.csv("first", "loans", 1))) {
+            store.ledger().recorded(store.toAnnounce().publication().number(), 0);
+            store.publish(next);
+            assertThat(store.ledger().await(store.toAnnounce().publication().number(), Duration.ZERO))
+                    .isFalse();
+        }
+    }
+
+    @Test
     void oneRefusalNamesEveryWaiverThatIsNeeded() throws IOException {
         Disks disks = new Disks(root);
         try (SiteStore store = disks.open(all(1))) {
