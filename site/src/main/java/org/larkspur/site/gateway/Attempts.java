@@ -256,7 +256,7 @@ final class Attempts {
         Optional<Refusal> objection = permit.objection();
         return objection.isPresent()
                 ? new Refused<>(objection.get())
-                : serve(lease, purpose, request.payingFor(permit.probes()), permit);
+                : serve(lease, purpose, request.payingFor(permit.probesFor(request.work())), permit);
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
@@ -384,7 +384,14 @@ final class Attempts {
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
             boolean passed = lease.script().hasPassed(screen);
-            ScreenedWork screening = ScreenedWork.of(request.work(), screen, passed ? List.of() : screen.probes());
+            ScreenedWork screening = ScreenedWork.of(
+                    request.work(),
+                    screen,
+                    lease.script()
+                            .probesFor(
+                                    request.work(),
+                                    question.approvals(),
+                                    reading.snapshot().holdings()));
             CompletableFuture<List<Verdict>> evaluation = evaluator.evaluate(
                     attempt,
                     lease.analyst(),
@@ -396,6 +403,7 @@ final class Attempts {
                     partRule.applyTo(
                             evaluation,
                             screening.admitted(),
+                            screening.probes().size(),
                             lease.script(),
                             question.approvals(),
                             reading.snapshot(),

@@ -25,6 +25,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -77,7 +78,7 @@ final class GuardedSite implements AutoCloseable {
     }
 
     void publish(SortedMap<Long, double[]> rows) throws IOException {
-        store.publish(export(rows));
+        store.publishAndReport(export(rows), DroppedRows.ALLOW);
     }
 
     Verdict sum(RowExpr terms, RowExpr... filters) {
@@ -89,7 +90,7 @@ final class GuardedSite implements AutoCloseable {
         int threshold = policy.current().threshold();
         CompletableFuture<List<Verdict>> gated = evaluator.evaluate(
                 new AttemptId(new JobId("job"), 1), new AnalystId("ann"), store.current(), threshold, work);
-        return rule.applyTo(gated, work, script, policy.approvals(), store.current(), threshold)
+        return rule.applyTo(gated, work, 0, script, policy.approvals(), store.current(), threshold)
                 .join()
                 .getFirst();
     }
