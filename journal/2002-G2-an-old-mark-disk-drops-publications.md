@@ -24,4 +24,4 @@ After a whole machine was restored, the site's older announcement replaced the l
 Refusing every publication while no leader answers: an owner could not correct data during an outage.
 
 **What remains.** If all of a site's disks go back to before a publication that no coordinator heard of, no witness is left. The command says so when it returns in that state.
-A partner's record of served ranges is on the mark disk alone, and an old one goes unnoticed.
+A partner's record of served ranges was on the mark disk alone, so an old one let it serve two ranges that differ by a few rows. It is now on both disks, and their union counts (`ServedRangesTest`). Nothing witnesses it if both are old.

@@ -34,7 +34,7 @@ An index in Raft's log would not do either: each restart adds an entry, so a ref
 
 The comparison must come before the first term, and before the receipt is renewed, or one more restart would pass.
 
-An independent model-run test of this found three faults, all mended. Followers kept a used `accept-loss`, which passed a later rollback. They also kept what the sites had said at their start, and after a restore
+An independent model-run test of this found four faults, all mended. A site that was just upgraded did not count as a witness, so a lone coordinator that rebooted in mid-upgrade waited for all. Followers kept a used `accept-loss`, which passed a later rollback. They also kept what the sites had said at their start, and after a restore
 refused a sound ledger if an earlier leader's clock had been ahead. A follower now drops both once it sees a leader serve. And a ledger that was just upgraded or restored was not judged at all, so a snapshot of that moment
 always passed. A restore now notes its time, and gives up only the terms before it (`LastBeginning`). Telling histories apart by the mark of the loss was rejected: a second restore of one backup has the same mark.
 

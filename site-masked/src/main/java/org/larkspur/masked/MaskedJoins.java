@@ -64,7 +64,7 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     MaskedJoins(Site site, Scheduler scheduler) throws IOException {
-        ServedRanges served = new ServedRanges(site.markFolder());
+        ServedRanges served = new ServedRanges(site.markFolder(), site.store().folder());
         CpuThrottle throttle =
                 new CpuThrottle(site.cores(), () -> site.evaluator().gauges().consumers() > 0);
         AwakeClock clock = new AwakeClock(scheduler);

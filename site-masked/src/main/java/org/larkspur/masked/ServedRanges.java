@@ -17,14 +17,16 @@ import org.larkspur.protocol.disk.JsonFile;
 
 /**
  * The ends of the ranges of rows that this site has served as a host. They bind every dataset with the same keys, since a
- * fragment may read any, and in every version, since a new one may hold the same rows. The files lie off the state disk,
- * because a store that is rebuilt holds the same rows again.
+ * fragment may read any, and in every version, since a new one may hold the same rows. The files are on both disks,
+ * because a site that has lost either one holds the same rows again.
  */
 final class ServedRanges {
-    private final Path folder;
+    private final List<Path> folders;
 
-    ServedRanges(Path markFolder) throws IOException {
-        folder = Durable.createFolder(markFolder.resolve("served-ranges"));
+    ServedRanges(Path markFolder, Path stateFolder) throws IOException {
+        folders = List.of(
+                Durable.createFolder(markFolder.resolve("served-ranges")),
+                Durable.createFolder(stateFolder.resolve("served-ranges")));
     }
 
     /**
@@ -36,6 +38,23 @@ final class ServedRanges {
             throws IOException {
         String suffix = "-%016x%016x.json"
                 .formatted(holding.keys().high(), holding.keys().low());
+        NavigableSet<Long> ends = new TreeSet<>();
+        for (Path folder : folders) {
+            ends.addAll(endsIn(folder, suffix, holding));
+        }
+        if (!JointGate.admitsRange(rules, ends, first, rows)) {
+            return false;
+        }
+        ends.addAll(List.of(first, first + rows));
+        for (Path folder : folders) {
+            if (!endsIn(folder, suffix, holding).equals(ends)) {
+                JsonFile.write(folder.resolve(version.name() + suffix), ends);
+            }
+        }
+        return true;
+    }
+
+    private static NavigableSet<Long> endsIn(Path folder, String suffix, Holding holding) throws IOException {
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L, holding.rows()));
         try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + suffix)) {
             for (Path file : files) {
@@ -44,11 +63,6 @@ final class ServedRanges {
         } catch (DirectoryIteratorException e) {
             throw e.getCause();
         }
-        if (!JointGate.admitsRange(rules, ends, first, rows)) {
-            return false;
-        } else if (ends.addAll(List.of(first, first + rows))) {
-            JsonFile.write(folder.resolve(version.name() + suffix), ends);
-        }
-        return true;
+        return ends;
     }
 }

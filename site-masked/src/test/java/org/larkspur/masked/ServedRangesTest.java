@@ -27,11 +27,14 @@ class ServedRangesTest {
     @TempDir
     private Path marks;
 
+    @TempDir
+    private Path state;
+
     private ServedRanges cuts;
 
     @BeforeEach
     void start() throws IOException {
-        cuts = new ServedRanges(marks);
+        cuts = new ServedRanges(marks, state);
     }
 
     @Test
@@ -40,6 +43,17 @@ class ServedRangesTest {
         start();
         assertThat(admits(420, 1000)).isFalse();
         assertThat(admits(400, 1000)).isTrue();
+    }
+
+    @Test
+    void eitherDiskInTurnCanBePutBack() throws IOException {
+        assertThat(admits(0, 400)).isTrue();
+        for (Path disk : List.of(marks, state)) {
+            Files.move(disk.resolve("served-ranges"), disk.resolve("gone"));
+            start();
+            assertThat(admits(420, 1000)).isFalse();
+            assertThat(admits(0, 400)).isTrue();
+        }
     }
 
     @Test

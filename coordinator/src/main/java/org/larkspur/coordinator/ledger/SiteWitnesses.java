@@ -86,8 +86,7 @@ final class SiteWitnesses {
                 report ->
                         report.progress().isAfter(own) && !last.givesUp(report.progress(), System.currentTimeMillis()));
         if (dialledSince.isEmpty()
-                && !saying(reports, report -> report.progress().isAfter(LedgerProgress.NONE))
-                        .isEmpty()) {
+                && !saying(reports, report -> report.fence() > 0).isEmpty()) {
             dialledSince = OptionalLong.of(nanos);
         }
         if (ahead.isEmpty()

@@ -172,6 +172,19 @@ class OldLedgerTest {
                 .hasMessageContaining("out of date");
     }
 
+    @Test
+    void aSiteThatWasJustUpgradedEndsTheWaitForThoseThatWereNot() throws IOException {
+        SiteWitnesses witnesses = new SiteWitnesses(folder);
+        Map<SiteId, Optional<SiteReport>> reports =
+                Map.of(NORTH, Optional.of(new SiteReport(6, LedgerProgress.NONE)), SOUTH, Optional.empty());
+        LedgerProgress own = new LedgerProgress(7, 20);
+        assertThatThrownBy(() -> witnesses.requireCurrent(own, SERVED, reports, 0))
+                .hasMessageContaining("waits");
+        assertThat(witnesses.requireCurrent(
+                        own, SERVED, reports, Duration.ofSeconds(6).toNanos()))
+                .isTrue();
+    }
+
     private Path snapshotOf(Node node) {
         return folder.resolve("snapshot-" + node.name);
     }

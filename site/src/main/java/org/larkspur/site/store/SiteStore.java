@@ -178,6 +178,11 @@ public final class SiteStore implements AutoCloseable {
         return versions.current();
     }
 
+    /** On the state disk. */
+    public Path folder() {
+        return settings.folder();
+    }
+
     public Pin pinCurrent() {
         return versions.pinCurrent();
     }
