@@ -118,6 +118,11 @@ class TextLevelsTest {
     }
 
     @Test
+    void aDateColumnIsWrittenAsItsDays() {
+        assertThat(run("write(X[, 3] + 1, 'n')")).isEqualTo(18_262);
+    }
+
+    @Test
     void aTableWithADateIsCappedByANumberThatSpellsNone() {
         assertThat(run("write(sum(min(X[, 3:4], 2e7) == 2e7), 'n')")).isEqualTo(4);
     }

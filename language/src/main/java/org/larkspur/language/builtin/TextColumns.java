@@ -198,7 +198,7 @@ final class TextColumns {
         return switch (value) {
             case Central central -> central.cols();
             case Rows rows when !rows.transposed() -> rows.width();
-            default -> 0;
+            case null, default -> 0;
         };
     }
 }
