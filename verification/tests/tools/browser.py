@@ -1,6 +1,8 @@
 """Headless Chromium, as an analyst would use it."""
 
+import base64
 import shutil
+import ssl
 
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
@@ -21,12 +23,17 @@ FLAGS = [
 
 
 class Browser:
-    def __init__(self, downloads):
+    def __init__(self, downloads, authority=None):
+        """Given an authority's ca.pem, it trusts that and checks certificates. Otherwise it takes any."""
         options = webdriver.ChromeOptions()
         for flag in FLAGS:
             options.add_argument(flag)
-        options.accept_insecure_certs = True
-        options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
+        options.accept_insecure_certs = authority is None
+        preferences = {"download.default_directory": str(downloads)}
+        if authority:
+            trusted = base64.b64encode(ssl.PEM_cert_to_DER_cert(authority.read_text())).decode()
+            preferences["certificates.ca_certificates"] = [trusted]
+        options.add_experimental_option("prefs", preferences)
         self.downloads = downloads
         self.driver = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
 

@@ -3,14 +3,15 @@
 import json
 import re
 import urllib.request
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import HTTPSHandler, ProxyHandler
 
 import numpy as np
 import pytest
 from larkspur import errors
-from selenium.common.exceptions import JavascriptException
+from selenium.common.exceptions import JavascriptException, WebDriverException
 from selenium.webdriver import ActionChains
 from selenium.webdriver.support.select import Select
 
@@ -36,8 +37,8 @@ write(w, "w")
 
 
 @pytest.fixture(scope="module")
-def browser(tmp_path_factory):
-    browser = Browser(tmp_path_factory.mktemp("downloads"))
+def browser(tmp_path_factory, named):
+    browser = Browser(tmp_path_factory.mktemp("downloads"), authority=Path(named.description["ca"]))
     yield browser
     browser.driver.quit()
 
@@ -239,6 +240,43 @@ def test_a_vectors_names_do_not_cover_its_numbers(page, client):
 
     overflowing = "return [...document.querySelectorAll('.vector span *')].filter(e => e.scrollWidth > e.clientWidth)"
     assert page.driver.execute_script(overflowing) == []
+
+
+def test_an_output_opens_whatever_its_name(page, client):
+    result = client.run('write(11, "."); write(22, ".."); write(33, "../a b+c?%2F")')
+    page.visit(f"#/jobs/{result.job_id}")
+
+    for value in "11", "22", "33":
+        page.find(".vector code", value)
+    assert [result[name].item() for name in (".", "..")] == [11, 22]
+
+
+def test_a_phone_shows_states_and_controls_without_scrolling_sideways(page, client):
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    phone = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True}
+    page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+    beyond_the_edge = """return [...document.querySelectorAll('.badge, select, button, nav a')]
+        .filter(element => element.getBoundingClientRect().right > 360).map(element => element.outerHTML)"""
+    try:
+        for fragment, shown in {"#/operator": "td button", "#/jobs": "a.job", f"#/jobs/{job.id}": ".title button"}.items():
+            page.visit(fragment)
+            page.find(shown)
+            assert page.driver.execute_script(beyond_the_edge) == []
+            page.driver.save_screenshot(f"/tmp/load/shot{len(fragment)}.png")
+    finally:
+        page.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+        job.cancel()
+
+
+def test_a_browser_that_trusts_another_authority_does_not_open_it(directions, tmp_path):
+    command("authority", "create", tmp_path / "other")
+    stranger = Browser(tmp_path, authority=tmp_path / "other" / "ca.pem")
+    try:
+        with suppress(WebDriverException):
+            stranger.driver.get(directions[0])
+        stranger.find("body", "ERR_CERT_AUTHORITY_INVALID")
+    finally:
+        stranger.driver.quit()
 
 
 def test_the_data_page_warns_within_seconds_when_no_answer_comes(page):

@@ -100,6 +100,25 @@ def test_the_command_and_python_share_a_sign_in_and_renew_it_until_it_ends(saved
         larkspur.connect().run("print(1)")
 
 
+def test_a_sign_in_that_expires_clears_an_open_page_until_the_next(saved, access):
+    page = Browser(saved.parent, authority=access[3])
+    try:
+        page.driver.get(f"{access[1]}/#/sites")
+        sign_in(BY_PYTHON, "brief@bank.example", saved.parent)
+        page.sign_in(json.loads(saved.read_text())["id_token"])
+        page.find("td", deployment.SITE)
+
+        page.find(".problem", "expired")
+        assert page.all("td") == []
+        assert page.driver.execute_script("return sessionStorage.length") == 0
+
+        page.sign_in(access[5])
+        page.find("td", deployment.SITE)
+        assert page.complaints() == []
+    finally:
+        page.driver.quit()
+
+
 def test_a_revocation_list_cannot_make_python_trust_another_authority(tmp_path):
     for name in "ours", "theirs":
         command("authority", "create", tmp_path / name)
