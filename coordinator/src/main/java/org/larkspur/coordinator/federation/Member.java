@@ -44,6 +44,7 @@ final class Member {
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
     private final Map<LinkKind, Link> links = new EnumMap<>(LinkKind.class);
+    private final Map<LinkKind, Arrivals> arrivals = new EnumMap<>(LinkKind.class);
     private final Deque<Inquiry> inquiries = new ArrayDeque<>();
 
     /** Present from the first announcement on the main link until that link ends: only then is the site sent work. */
@@ -77,6 +78,9 @@ final class Member {
         this.site = site;
         this.clock = clock;
         this.silence = new FailureDetector(clock);
+        for (LinkKind kind : LinkKind.values()) {
+            arrivals.put(kind, new Arrivals(clock));
+        }
     }
 
     SiteId site() {
@@ -85,6 +89,12 @@ final class Member {
 
     FailureDetector silence() {
         return silence;
+    }
+
+    void requireReachable() {
+        if (silence.isUnreachable()) {
+            throw RoundTripFailures.unreachable(site);
+        }
     }
 
     Optional<Announcement> announcement() {
@@ -137,7 +147,8 @@ final class Member {
     }
 
     /** A site dials again only when it has given up on the old link. */
-    synchronized void connect(LinkKind kind, Link link, long term) {
+    synchronized Arrivals connect(LinkKind kind, Link link, long term) {
+        arrivals.put(kind, new Arrivals(clock));
         Optional.ofNullable(links.put(kind, link)).ifPresent(Link::close);
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(termHere(term));
         if (kind == LinkKind.MAIN) {
@@ -146,6 +157,7 @@ final class Member {
         } else {
             beat(kind, greeting);
         }
+        return arrivals.get(kind);
     }
 
     synchronized void disconnect(LinkKind kind, Link link) {
@@ -289,7 +301,12 @@ final class Member {
                     .addVersions(version.map(DataVersion::name).orElse("")));
             beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat.setLedger(progress.encode())));
         }
-        beat(LinkKind.BULK, Wire.Beat.newBuilder());
+        beat(
+                LinkKind.BULK,
+                Wire.Beat.newBuilder()
+                        .addAllReceipts(arrivals.values().stream()
+                                .map(Arrivals::receipt)
+                                .toList()));
     }
 
     /**
@@ -304,6 +321,11 @@ final class Member {
 
     synchronized boolean isResponsive() {
         return session.isPresent() && !silence.isLate();
+    }
+
+    synchronized boolean isHeard() {
+        return isResponsive()
+                || (session.isPresent() && arrivals.get(LinkKind.MAIN).anyWithin(FailureDetector.LATE));
     }
 
     private void settle(Predicate<Inquiry> over) {

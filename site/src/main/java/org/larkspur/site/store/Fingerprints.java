@@ -133,6 +133,15 @@ public final class Fingerprints implements AutoCloseable {
         }
     }
 
+    /** Writes each row's hash to one of the buckets, and equal hashes to the same. */
+    static void shareOut(List<Path> files, DataOutputStream[] buckets) throws IOException {
+        try (Fingerprints rows = new Fingerprints(files)) {
+            for (; !rows.ended; rows.advance()) {
+                buckets[Math.floorMod(rows.hash, buckets.length)].writeLong(rows.hash);
+            }
+        }
+    }
+
     static void write(StoredRows segment, Path target) throws IOException {
         int width = segment.schema().size();
         write(segment, target, (cells, from) -> hash(cells, from, width));
