@@ -30,6 +30,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.gateway.ProvisionalStore;
 import org.larkspur.site.memory.RowMemory;
 import org.larkspur.site.memory.SpillDisk;
+import org.larkspur.site.migration.ServedJobsFromLog;
 import org.larkspur.site.migration.StoreMigration;
 import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.PolicyFile;
@@ -92,6 +93,9 @@ public record SiteNode(
         } catch (IOException e) {
             log.close();
             throw e;
+        }
+        if (StoreMigration.isDue(settings)) {
+            ServedJobsFromLog.run(config.boundaryLog(), config.markDir());
         }
         SiteStore store = StoreMigration.open(settings, config.sourceDir(), checks);
         Files.deleteIfExists(confirmation);

@@ -34,6 +34,7 @@ import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.approval.Approver;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.migration.ServedJobsFromLog;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.testing.KnownIssue;
 import org.larkspur.testing.Syncs;
@@ -164,15 +165,18 @@ class OldVersionsTest {
         }
     }
 
-    /** Such a release left only the line in the boundary log. */
+    /** Such a release left only the line in the boundary log, which named no sites. */
     @Test
-    @KnownIssue(
-            value = "M8: a job from before sites noted their jobs cannot be repeated after a publication",
-            symptom = "no longer has the version")
     void aJobOfAReleaseThatKeptNoNotesCanBeRepeated(@TempDir Path root) throws Exception {
         try (Simulation world = new Simulation(root).started()) {
             Submission repeat = repeatOf("first", world.open("first", LOANS));
             FolderImage.delete(world.lender1.root.resolve("marks/served-jobs"));
+            String segment = "000000000000000001.jsonl";
+            Path oldLog = Files.createDirectory(root.resolve("old-log"));
+            Files.writeString(
+                    oldLog.resolve(segment),
+                    Files.readString(world.lender1.logFolder().resolve(segment)).replaceAll(",\"sites\":\\[.*?]", ""));
+            ServedJobsFromLog.run(oldLog, world.lender1.root.resolve("marks"));
             world.lender1.publish(LOANS, 1);
             assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
         }

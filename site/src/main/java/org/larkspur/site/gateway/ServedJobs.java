@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * one version from another at will. A version has a folder, each analyst's script and arguments a file, and each job a line.
  * A line is synced while the job's first step is on its way. One that cannot be written is kept until the disk has room.
  */
-final class ServedJobs {
+public final class ServedJobs {
     private static final Logger LOG = LoggerFactory.getLogger(ServedJobs.class);
 
     private static final int MOST_UNWRITTEN = 20_000;
@@ -49,19 +50,19 @@ final class ServedJobs {
         }
     }
 
-    private record Note(Path file, Job job) {}
+    private record Note(Path file, JobId job, String line) {}
 
     private final Path folder;
     private final Queue<Note> unwritten = new LinkedBlockingQueue<>(MOST_UNWRITTEN);
     private final AtomicBoolean retrying = new AtomicBoolean();
     private final Map<JobId, CompletableFuture<Void>> syncing = new ConcurrentHashMap<>();
 
-    ServedJobs(Path markFolder) {
+    public ServedJobs(Path markFolder) {
         this.folder = markFolder.resolve("served-jobs");
     }
 
     void note(DataVersion version, AnalystId analyst, JobScript script, Job job) {
-        Note note = new Note(fileOf(version, analyst, script), job);
+        Note note = new Note(fileOf(version, analyst, script), job.id(), job.line());
         try {
             write(note);
         } catch (IOException e) {
@@ -72,6 +73,18 @@ final class ServedJobs {
                     job.id(),
                     e.toString());
         }
+    }
+
+    /** For a job whose sites are not known, and which is therefore served again with any. */
+    public void noteWithoutSites(DataVersion version, AnalystId analyst, Subject script, JobId job) throws IOException {
+        write(new Note(
+                fileOf(version, analyst, JobScript.knownBy(Optional.of(script.lineage()))),
+                job,
+                lineWithoutSites(job)));
+    }
+
+    private static String lineWithoutSites(JobId job) {
+        return job + " *\n";
     }
 
     /** Tries again the lines that could not be written. Waits for no disk. */
@@ -93,10 +106,10 @@ final class ServedJobs {
 
     private void write(Note note) throws IOException {
         Durable.createFolder(note.file().getParent());
-        Files.writeString(note.file(), note.job().line(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Files.writeString(note.file(), note.line(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> sync(note.file(), note.job()), SYNCERS);
-        syncing.put(note.job().id(), synced);
-        var _ = synced.whenComplete((_, _) -> syncing.remove(note.job().id(), synced));
+        syncing.put(note.job(), synced);
+        var _ = synced.whenComplete((_, _) -> syncing.remove(note.job(), synced));
     }
 
     /** Returns once the job's line, if it has one, would outlast a loss of power. */
@@ -104,19 +117,24 @@ final class ServedJobs {
         Optional.ofNullable(syncing.get(job)).ifPresent(CompletableFuture::join);
     }
 
-    private void sync(Path file, Job job) {
+    /** Likewise for every job. */
+    public void awaitSyncs() {
+        syncing.values().forEach(CompletableFuture::join);
+    }
+
+    private void sync(Path file, JobId job) {
         try {
             Durable.sync(file);
             Durable.sync(file.getParent());
         } catch (IOException e) {
-            LOG.warn("job {}: it may not be repeatable after a loss of power: {}", job.id(), e.toString());
+            LOG.warn("job {}: it may not be repeatable after a loss of power: {}", job, e.toString());
         }
     }
 
     boolean has(DataVersion version, AnalystId analyst, JobScript script, Job job) {
         try {
-            return Files.readString(fileOf(version, analyst, script), StandardCharsets.ISO_8859_1)
-                    .contains(job.line());
+            String lines = Files.readString(fileOf(version, analyst, script), StandardCharsets.ISO_8859_1);
+            return lines.contains(job.line()) || lines.contains(lineWithoutSites(job.id()));
         } catch (IOException _) {
             return false;
         }

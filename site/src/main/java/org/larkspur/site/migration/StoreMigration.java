@@ -67,12 +67,17 @@ public final class StoreMigration {
         return tables;
     }
 
+    /** Whether an earlier release was the last to use the store. */
+    public static boolean isDue(StoreSettings settings) throws IOException {
+        return !Files.notExists(settings.archiveFolder().resolve(VersionFiles.LIST)) && !VersionFiles.areIn(settings);
+    }
+
     /** Does nothing to a store that is new, or up to date. */
     public static void run(StoreSettings settings, Path sourceDir) throws IOException {
-        Path list = settings.archiveFolder().resolve(VersionFiles.LIST);
-        if (Files.notExists(list) || VersionFiles.areIn(settings)) {
+        if (!isDue(settings)) {
             return;
         }
+        Path list = settings.archiveFolder().resolve(VersionFiles.LIST);
         Path history = list.resolveSibling(VersionFiles.HISTORY);
         int listed = formatOf(list);
         VersionFiles.requireKnownFormat(list, listed);
