@@ -257,12 +257,12 @@ def test_a_phone_shows_states_and_controls_without_scrolling_sideways(page, clie
     page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
     beyond_the_edge = """return [...document.querySelectorAll('.badge, select, button, nav a')]
         .filter(element => element.getBoundingClientRect().right > 360).map(element => element.outerHTML)"""
+    pages = {"#/operator": "td button", "#/jobs": "a.job", f"#/jobs/{job.id}": ".title button"}
     try:
-        for fragment, shown in {"#/operator": "td button", "#/jobs": "a.job", f"#/jobs/{job.id}": ".title button"}.items():
+        for fragment, shown in pages.items():
             page.visit(fragment)
             page.find(shown)
             assert page.driver.execute_script(beyond_the_edge) == []
-            page.driver.save_screenshot(f"/tmp/load/shot{len(fragment)}.png")
     finally:
         page.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
         job.cancel()

@@ -1,5 +1,5 @@
 // An OpenID provider on this machine, at which any name signs in with any password. Its argument is the port.
-// The ID token of a name that begins with brief@ lasts ten seconds.
+// The ID token of a name that begins with brief@ lasts five seconds.
 
 import Provider from "oidc-provider";
 
@@ -17,6 +17,6 @@ new Provider(`http://127.0.0.1:${port}`, {
   features: { deviceFlow: { enabled: true } },
   claims: { email: ["email", "email_verified"], profile: [] },
   conformIdTokenClaims: false,
-  ttl: { IdToken: (_, token) => (token.available.sub.startsWith("brief@") ? 10 : 3600) },
+  ttl: { IdToken: (_, token) => (token.available.sub.startsWith("brief@") ? 5 : 3600) },
   findAccount: (_, email) => ({ accountId: email, claims: () => ({ sub: email, email, email_verified: true }) }),
 }).listen(port, "127.0.0.1", () => console.log("listening"));

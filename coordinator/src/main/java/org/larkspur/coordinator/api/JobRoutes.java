@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.AnalystId;
@@ -97,8 +98,9 @@ final class JobRoutes {
         if (!status.job().hasEnded()) {
             throw Rejection.notEnded();
         }
+        String name = Objects.requireNonNullElse(http.queryParam("name"), http.pathParam("name"));
         return status.report().outputs().reversed().stream()
-                .filter(candidate -> candidate.name().equals(http.pathParam("name")))
+                .filter(candidate -> candidate.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> Rejection.notFound("output"));
     }

@@ -104,6 +104,8 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     get:
       summary: Fetch an output
+      parameters:
+        - {name: name, in: query, description: "Replaces the name in the path, which cannot be `.` or `..`.", schema: {type: string}}
       responses:
         "200":
           description: The cells in row-major order. Each reads back as the very double that was computed.

@@ -26,7 +26,8 @@ function output(job, name, shown) {
   const content = html("div");
   const load = async () => {
     if (!details.open || content.querySelector(".download")) return;
-    const path = `${jobPath(job.id)}/outputs/${encodeURIComponent(name)}`;
+    // In a path, the browser would resolve a name such as `..`.
+    const path = `${jobPath(job.id)}/outputs/-?name=${encodeURIComponent(name)}`;
     content.replaceChildren(
       await call(path).then(
         (matrix) => preview(name, matrix),
