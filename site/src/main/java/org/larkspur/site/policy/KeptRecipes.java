@@ -39,9 +39,11 @@ final class KeptRecipes {
     /** A test has met an outline, so this attempt gets no more of them. */
     private boolean inFull;
 
+    /** The copy forgets nothing, or a fragment that is never admitted could hide the recipes of those that are. */
     synchronized KeptRecipes copy() {
         KeptRecipes copy = new KeptRecipes();
         copy.kept.putAll(kept);
+        copy.inFull = true;
         return copy;
     }
 

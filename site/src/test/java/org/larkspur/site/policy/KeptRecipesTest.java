@@ -127,6 +127,17 @@ class KeptRecipesTest {
     }
 
     @Test
+    void inACopyOneFragmentsTestHidesNoOthersRecipe() {
+        smoothTurn();
+        RowExpr test = carried.recalled().zip(BinaryOp.GREATER, RowExpr.ONE);
+        List<Fragment> both =
+                List.of(new Fragment.Sums(EVERYONE, carried.recalled()), new Fragment.Sums(EVERYONE, test));
+
+        assertThat(recipes.copy().spelledOut(new Work(both, Set.of())).getFirst())
+                .isPresent();
+    }
+
+    @Test
     void recipesThatDoNotFitAreForgotten() {
         int turns = 0;
         while (turns < 100
