@@ -118,8 +118,8 @@ class TextLevelsTest {
     }
 
     @Test
-    void aDateCanBeWritten() {
-        assertThat(run("write(X[, 3], 'n')")).isEqualTo(run("write(sum(X[1, 3]), 'n')"));
+    void aDateColumnIsWrittenAsItsDays() {
+        assertThat(run("write(X[, 3] + 1, 'n')")).isEqualTo(18_262);
     }
 
     @Test

@@ -178,6 +178,11 @@ public final class SiteStore implements AutoCloseable {
         return versions.current();
     }
 
+    /** On the state disk. */
+    public Path folder() {
+        return settings.folder();
+    }
+
     public Pin pinCurrent() {
         return versions.pinCurrent();
     }
@@ -356,7 +361,7 @@ public final class SiteStore implements AutoCloseable {
                 catchUp();
                 if (behind().isEmpty()) {
                     files.mend();
-                    boolean released = ledger.has(current().version())
+                    boolean released = ledger.has(files.record().latest().number())
                             && directory.spared().release();
                     recorder.tidy(versions.retireOld() || released);
                 }
