@@ -12,6 +12,8 @@
 
 **Considered, and not built.** The same for gradients. Their terms all differ, and with more noise a perturbed run might never reach the bound that ends its loop. Compensated products had [already failed](1790-plain-sums-compensate-each-addition.md).
 
+**What remains.** An independent model-run test of this fix found that a score of flags or flat columns repeats too. With one `%*%` in the recipe, a result 5.9e-9 from exact arithmetic is returned under an estimate of 4e-10. A recipe of over 128 steps is left out alike. On sorted flags the allowance is also thin: 1.2e-9 under an estimate of 9.7e-10. `test_so_is_one_with_a_score_of_few_values` is expected to fail. Giving gradients the allowance would cover the score, at the risk above, and has not been tried.
+
 **Cost.** Such a script is refused, and so is one that magnifies as much a cancelled cell whose terms do not repeat. A script that subtracts two cells which have not cancelled by themselves is judged as before.
 
 **Test.** `test_repeated_terms.py`, on a cluster, against exact fractions.

@@ -8,6 +8,7 @@ import pytest
 from ...harness.cluster import running_cluster
 from ...harness.data import write_split
 from ...harness.error import TOLERANCE, relative_error
+from ..known.marks import known_issue
 
 SIZES = {"lender-1": 100_000, "lender-2": 100_000}
 ROWS = sum(SIZES.values())
@@ -30,9 +31,16 @@ def book():
 
 
 @pytest.fixture(scope="module")
-def lenders(tmp_path_factory, book):
+def sorted_book():
+    flags = [np.sort((np.arange(2 * ROWS) < share * 2 * ROWS) - share) for share in (0.05, 0.7, 0.2, 0.1)]
+    return np.column_stack([*flags, np.full(2 * ROWS, 1.1), np.full(2 * ROWS, 0.7)])
+
+
+@pytest.fixture(scope="module")
+def lenders(tmp_path_factory, book, sorted_book):
     folder = tmp_path_factory.mktemp("repeated")
     write_split(folder / "data", "flags", book, SIZES)
+    write_split(folder / "data", "sorted", sorted_book, {"lender-1": len(sorted_book)})
     with running_cluster(folder / "run", folder / "data", rtt_ms=0) as cluster:
         yield cluster
 
@@ -57,3 +65,18 @@ def test_a_magnified_sum_is_right_or_refused(lenders, book, name, gram):
         error = min(relative_error(outcome.outputs["out"], 1 + factor * answer) for answer in answers)
         wrong += [(col, factor, error, outcome.job["estimated_error"])] * (error > TOLERANCE)
     assert not wrong, str(wrong)
+
+
+@known_issue("K4: a recipe with a matrix product is taken to have no repeated terms", "from exact arithmetic")
+def test_so_is_one_with_a_score_of_few_values(lenders, sorted_book):
+    cases = [(col, factor) for col in range(4) for factor in (10, 30, 60)]
+    script = """X = read("sorted"); p = abs(X[, 5:6] %*% matrix("0.5 0.25", 2, 1))
+        G = t(X) %*% cbind(p, p * p, sqrt(p)); write(1 + {} * G[{}, 1], "out")"""
+    outcomes = lenders.run_all([(script.format(factor, col + 1), {}) for col, factor in cases], at_once=4)
+    assert all(outcome.completed or outcome.code == "NUMERICALLY_UNSTABLE" for outcome in outcomes)
+    errors = [
+        relative_error(outcome.outputs["out"], 1 + factor * exact_product(sorted_book[:, col], 1.1 / 2 + 0.7 / 4))
+        for (col, factor), outcome in zip(cases, outcomes, strict=True)
+        if outcome.completed
+    ]
+    assert max(errors, default=0) <= TOLERANCE, f"{errors} from exact arithmetic"
