@@ -7,9 +7,10 @@
 **Cause.** Copies were known by their names. The first fix added names, and compared contents only for equality.
 
 **Fix.** In a folder without keys or a stated `rows`, `PartContents` refuses a part that equals another or several neighbours together, and `SharedRows` one that has over half its rows in another.
-The rules on words before a name, and on a file without a number, are gone. `PartNames` refuses a link to another part, and `CommitMarkers` reads Databricks' record of replaced and uncommitted parts.
+The rules on any letters before a name, and on a file without a number, are gone. `PartNames` refuses a link to another part, and `CommitMarkers` reads Databricks' record of replaced and uncommitted parts.
 
-One rule on names stays, and a key or `rows` now lifts it: another part's name with something after it. `part-1 (1).csv` may be a second export with every balance changed, which no comparison of rows can show.
+One rule on names stays, and a key or `rows` now lifts it: another part's name with something after it, or after a space. `part-1 (1).csv` may be a second export with every balance changed, which no comparison of rows can show.
+A third model-run test found that a copy saved with fewer digits shared no row with its original. Cells are now compared in 32 bits (`aCopyThatWasSavedWithFewerDigitsIsNamed`).
 
 **Test.** `EachRowOnceTest`: `aCopyAmongThePartsIsNamed`, `aCopyThatWasEditedIsKnownUnderAnyName`, `partsWithOtherRowsMayHaveNamesThatAreAlike`, `partsOfFewDifferentRowsShareThemByChance`, `onlyCommittedPartsAreRead`.
 The markers in that test are written by the test, not by Databricks.

@@ -9,13 +9,6 @@
 **Fix.** `FormatSurvey` gives each column only what its own cells prove, and a draft writes no setting while a column is in doubt. `1.234` needs no proof only where commas really separate cells.
 If such a file shows a decimal comma, the site keeps it, since a later month of whole amounts would otherwise be misread. Any other later doubt is refused, so nothing else needs keeping.
 
-**Test.** `SettingsTest.aColumnInDoubtNeedsASetting`, `TableImporterTest.aDecimalCommaAmongCommasHoldsForAVersionWithoutDecimals`, and `RoundTripTest`. That draws 24 keyless tables, and imitates six writers, whole and in parts. It does not append.
-
-| Of 144 honest files | Misread | Refused |
-|---|---|---|
-| before these fixes | 53 | 56 (39%) |
-| after | 0 | 56 (39%) |
-
-The tables are drawn to be awkward. The 56 are those with unnamed row names, or with whole amounts that are all like `12,500`. None has a neighbouring column with decimals, so the table does not show the cost below.
+**Test.** `SettingsTest.aColumnInDoubtNeedsASetting`, `TableImporterTest.aDecimalCommaAmongCommasHoldsForAVersionWithoutDecimals`, and `RoundTripTest` ([2350](2350-round-trips-of-drawn-tables.md)). None of its tables has a neighbouring column with decimals, so it does not show the cost below.
 
 **Cost.** A column of whole amounts such as `12,500`, or of firsts of the month, needs a setting even if its neighbour shows the convention. A file that is not plain CSV is read once more to its end, if some column shows nothing.

@@ -27,7 +27,8 @@ final class PartContents {
         void add(double[] cells, int from, int width) {
             long hash = 1;
             for (int at = from; at < from + width; at++) {
-                hash = mix(hash, Double.doubleToLongBits(cells[at]));
+                // In 32 bits, since the program that saved a copy may have written fewer digits.
+                hash = mix(hash, Float.floatToIntBits((float) cells[at]));
             }
             varied |= sum != rows * hash;
             shared.add(name, hash);

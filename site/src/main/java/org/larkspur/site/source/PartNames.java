@@ -34,26 +34,37 @@ final class PartNames {
         }
     }
 
-    /** No name may be another's with something added, as "part-1 (2)" is. A longer word or number is another name. */
+    /** No name may be another's with something added, as "part-1 (2)" and "Copy of part-1" are. A longer word or number is another name. */
     static void requireOwnNames(List<Path> parts) throws ImportException {
         Map<String, Path> stems = new HashMap<>();
         parts.forEach(part -> stems.putIfAbsent(DataFiles.stem(part.toString()), part));
         for (Path part : parts) {
             String name = DataFiles.stem(part.toString());
             for (int end = 1; end <= name.length(); end++) {
-                Path original = stems.getOrDefault(name.substring(0, end), part);
                 boolean withinWord = end < name.length()
                         && Character.isLetter(name.charAt(end - 1))
                         && Character.isLetter(name.charAt(end));
-                if (!original.equals(part)
-                        && !withinWord
-                        && !NEXT_PART.matcher(name.substring(end)).matches()) {
-                    throw new ImportException(
-                                    "by its name it is a copy of %s. Move it away or, if it has other borrowers, %s"
-                                            .formatted(original, Format.adviceToStateRows()))
-                            .in(part);
+                Path original = stems.getOrDefault(name.substring(0, end), part);
+                if (!withinWord && !NEXT_PART.matcher(name.substring(end)).matches()) {
+                    requireSame(part, original);
                 }
             }
+            String own = SourceFiles.nameOf(part);
+            String folder = name.substring(0, name.length() - own.length());
+            for (int space = own.indexOf(' '); space >= 0; space = own.indexOf(' ', space + 1)) {
+                String rest = own.substring(space + 1);
+                if (DataFiles.DIGITS.matcher(rest).find()) {
+                    requireSame(part, stems.getOrDefault(folder + rest, part));
+                }
+            }
+        }
+    }
+
+    private static void requireSame(Path part, Path original) throws ImportException {
+        if (!original.equals(part)) {
+            throw new ImportException("by its name it is a copy of %s. Move it away or, if it has other borrowers, %s"
+                            .formatted(original, Format.adviceToStateRows()))
+                    .in(part);
         }
     }
 }

@@ -215,6 +215,17 @@ class EachRowOnceTest {
         assertThat(Export.in(folder).rows()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"all.csv, %.12f", "Copy of part-1.csv, %.2f"})
+    void aCopyThatWasSavedWithFewerDigitsIsNamed(String name, String digits) throws IOException {
+        write(folder.resolve("loans.schema.json"), "{}");
+        write(folder.resolve("loans/part-1.csv"), lines("term,ratio", 200, i -> TERMS[i] + "," + CENTS[i] / 7e5));
+        write(
+                folder.resolve("loans/" + name),
+                lines("term,ratio", 200, i -> TERMS[i] + "," + String.format(Locale.ROOT, digits, CENTS[i] / 7e5)));
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll(name, "copy");
+    }
+
     @Test
     void aCopyThatWasEditedIsKnownUnderAnyName() throws IOException {
         part("part-1.csv", 0, 200);

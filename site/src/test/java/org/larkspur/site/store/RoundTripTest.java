@@ -46,14 +46,21 @@ class RoundTripTest {
     @EnumSource
     void aTableIsReadAsItWasWrittenOrRefused(ExportWriter writer) throws Exception {
         List<Integer> misread = new ArrayList<>();
+        List<String> unsettled = new ArrayList<>();
         for (seed = 0; seed < TABLES; seed++) {
             Loans loans = drawn(seed);
-            List<Double> cells = seed % 23 == 1 + List.of(ExportWriter.values()).indexOf(writer)
-                    ? appended(writer, loans)
-                    : imported(writer, loans, seed % 8 == 7 ? 11 : 1, folder -> cellsIn(folder, loans));
-            if (!cells.equals(
-                    loans.rows().stream().flatMap(loan -> loan.cells().stream()).toList())) {
-                misread.add(seed);
+            try {
+                List<Double> cells =
+                        seed % 23 == 1 + List.of(ExportWriter.values()).indexOf(writer)
+                                ? appended(writer, loans)
+                                : imported(writer, loans, seed % 8 == 7 ? 11 : 1, folder -> cellsIn(folder, loans));
+                if (!cells.equals(loans.rows().stream()
+                        .flatMap(loan -> loan.cells().stream())
+                        .toList())) {
+                    misread.add(seed);
+                }
+            } catch (ImportException e) {
+                unsettled.add(e.getMessage());
             }
         }
         System.out.printf(
@@ -63,6 +70,7 @@ class RoundTripTest {
                 misread.stream().filter(table -> !refused.contains(table)).count(),
                 refused.size());
         assertThat(misread).isEmpty();
+        assertThat(unsettled).isEmpty();
         refused.removeIf(table -> writer.isAmbiguous(drawn(table)));
         assertThat(refused).hasSizeLessThanOrEqualTo(TABLES / 100);
     }
@@ -126,9 +134,8 @@ class RoundTripTest {
                     keys.add(key);
                     Arrays.stream(cells, from, from + 5).forEach(all::add);
                 });
-        if (loans.keyed()) {
-            assertThat(keys).isEqualTo(loans.rows().stream().map(Loan::key).toList());
-        }
-        return all;
+        boolean hasItsKeys = !loans.keyed()
+                || keys.equals(loans.rows().stream().map(Loan::key).toList());
+        return hasItsKeys ? all : List.of();
     }
 }
