@@ -40,7 +40,7 @@ final class ExactScores {
     }
 
     /** Not if it changes the terms of a score that reaches a jump, or of one in whole points, which may well be exact. */
-    boolean allows(Split split, RowExpr product, Matrix factor) {
+    boolean allows(SplitOperand split, RowExpr product, Matrix factor) {
         boolean inPoints = !factor.isZero()
                 && Arrays.stream(factor.values()).allMatch(weight -> RangeCheck.addsExactly(Math.abs(weight)));
         return !(inPoints || deciding.contains(product)) || keepsTheTerms(split);
@@ -55,7 +55,7 @@ final class ExactScores {
         };
     }
 
-    private static boolean keepsTheTerms(Split split) {
+    private static boolean keepsTheTerms(SplitOperand split) {
         return split.folded().stream().allMatch(part -> keepsTheTerms(part.view()))
                 && split.rest().stream()
                         .allMatch(

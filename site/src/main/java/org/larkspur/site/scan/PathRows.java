@@ -22,7 +22,7 @@ import org.larkspur.site.store.Table;
 
 /**
  * How the rows of a logistic path get from a tile into batches. The design's columns are read off the panels that all the
- * jobs of a pass share, as far as its {@link Split} allows.
+ * jobs of a pass share, as far as its {@link SplitOperand} allows.
  */
 record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExpr offset, PathColumns columns) {
     /** What it costs to pack a cell and to bound its terms, in the flops of a product. */
@@ -43,7 +43,7 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
         }
     }
 
-    static PathRows of(Fragment.LogisticPath path, Split design) {
+    static PathRows of(Fragment.LogisticPath path, SplitOperand design) {
         List<Part> parts = new ArrayList<>();
         int[] places = new int[path.design().cols()];
         design.folded()

@@ -251,9 +251,9 @@ final class RowCompiler {
     }
 
     private void multiply(Value value, Matrix factor, int out) {
-        Split split = value.split;
+        SplitOperand split = value.split;
         boolean adds = false;
-        for (Split.Folded part : split.folded()) {
+        for (SplitOperand.Folded part : split.folded()) {
             PanelSource source = part.view().source();
             footprint.add(part.view());
             chargeProduct(source.cols(), part.at().length, factor);
@@ -263,7 +263,7 @@ final class RowCompiler {
             steps.add(ProductStep.stacked(part.view(), factor, part.at(), out, adds));
             adds = true;
         }
-        for (Split.Piece piece : split.rest()) {
+        for (SplitOperand.Piece piece : split.rest()) {
             int cols = piece.operand().cols();
             int in = switch (piece.operand()) {
                 case Operand.Computed(RowExpr expr, Optional<Operand> _) -> registerOf.get(graph.of(expr));

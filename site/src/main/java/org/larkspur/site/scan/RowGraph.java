@@ -43,7 +43,7 @@ final class RowGraph {
         final ColumnView view;
         final Set<InnerFilter> filters = new LinkedHashSet<>(0);
         List<Value> inputs = List.of();
-        Split split;
+        SplitOperand split;
 
         /** Not null for a few columns of a wide value that are computed without the others. */
         DerivedTable narrowed;
@@ -128,7 +128,7 @@ final class RowGraph {
                     .filter(split -> !split.folded().isEmpty() && exactScores.allows(split, value.node, factor))
                     .orElseGet(() -> new Splitter(request, literal).whole(input));
             inputs = new ArrayList<>();
-            for (Split.Piece piece : value.split.rest()) {
+            for (SplitOperand.Piece piece : value.split.rest()) {
                 inputs.addAll(piece.operand().roots());
             }
         }

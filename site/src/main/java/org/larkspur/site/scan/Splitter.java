@@ -14,11 +14,11 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.site.scan.Split.Folded;
-import org.larkspur.site.scan.Split.Piece;
+import org.larkspur.site.scan.SplitOperand.Folded;
+import org.larkspur.site.scan.SplitOperand.Piece;
 import org.larkspur.site.store.Table;
 
-/** Finds the {@link Split}s of one step's wide operands. Its fragments mostly have the same one. */
+/** Finds the {@link SplitOperand}s of one step's wide operands. Its fragments mostly have the same one. */
 final class Splitter {
     /** Fewer columns than this, or than this share of the table's, are cheaper to gather. */
     private static final int FEWEST_COLUMNS = 8;
@@ -27,7 +27,7 @@ final class Splitter {
 
     private final Request request;
     private final Map<RowExpr, ColumnView> views;
-    private final Map<RowExpr, Split> found = new IdentityHashMap<>();
+    private final Map<RowExpr, SplitOperand> found = new IdentityHashMap<>();
 
     /** A part of nested concatenations. */
     private record Leaf(RowExpr expr, ColumnView view, int[] at) {}
@@ -39,18 +39,18 @@ final class Splitter {
     }
 
     /** With nothing folded. */
-    Split whole(RowExpr expr) {
-        return new Split(
+    SplitOperand whole(RowExpr expr) {
+        return new SplitOperand(
                 List.of(), List.of(new Piece(Operand.of(expr, views.get(expr), request), range(0, expr.cols()))));
     }
 
-    Split split(RowExpr expr) {
+    SplitOperand split(RowExpr expr) {
         return expr.cols() < FEWEST_COLUMNS ? whole(expr) : found.computeIfAbsent(expr, this::find);
     }
 
-    private Split find(RowExpr expr) {
+    private SplitOperand find(RowExpr expr) {
         List<Leaf> leaves = leaves(expr);
-        Optional<Split> stored = widestDataset(leaves).flatMap(dataset -> foldStored(dataset, leaves));
+        Optional<SplitOperand> stored = widestDataset(leaves).flatMap(dataset -> foldStored(dataset, leaves));
         if (stored.isPresent()) {
             return foldComputed(stored.get()).orElse(stored.get());
         } else if (views.containsKey(expr) && views.get(expr).shifted()) {
@@ -59,10 +59,10 @@ final class Splitter {
         List<Piece> pieces = leaves.stream()
                 .map(leaf -> new Piece(new Operand.Computed(leaf.expr, Optional.empty()), leaf.at))
                 .toList();
-        return foldComputed(new Split(List.of(), pieces)).orElseGet(() -> whole(expr));
+        return foldComputed(new SplitOperand(List.of(), pieces)).orElseGet(() -> whole(expr));
     }
 
-    private Optional<Split> foldStored(DatasetName dataset, List<Leaf> leaves) {
+    private Optional<SplitOperand> foldStored(DatasetName dataset, List<Leaf> leaves) {
         List<Leaf> onTable = new ArrayList<>();
         List<Piece> rest = new ArrayList<>();
         for (Leaf leaf : leaves) {
@@ -89,12 +89,12 @@ final class Splitter {
                     .toArray();
             rest.add(new Piece(new Operand.Gathered(table, view.select(others)), pick(at, others)));
         }
-        return Optional.of(new Split(
+        return Optional.of(new SplitOperand(
                 List.of(new Folded(FoldedView.of(view.select(foldable), table), pick(at, foldable))), rest));
     }
 
     /** Makes one {@link DerivedTable} of the computed pieces, but for those that the gate must also see unshifted. */
-    private Optional<Split> foldComputed(Split split) {
+    private Optional<SplitOperand> foldComputed(SplitOperand split) {
         List<RowExpr> parts = new ArrayList<>();
         IntStream.Builder at = IntStream.builder();
         List<Piece> rest = new ArrayList<>();
@@ -115,7 +115,7 @@ final class Splitter {
                 .map(view -> {
                     List<Folded> folded = new ArrayList<>(split.folded());
                     folded.add(new Folded(view, at.build().toArray()));
-                    return new Split(folded, rest);
+                    return new SplitOperand(folded, rest);
                 });
     }
 

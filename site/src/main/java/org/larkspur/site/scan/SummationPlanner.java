@@ -65,15 +65,15 @@ final class SummationPlanner {
         Function<int[], CellLayout> layoutOf = at ->
                 leftIsWide ? new CellLayout(at, right.cols(), 1, true) : new CellLayout(at, 1, right.cols(), true);
         Operand narrow = withItsOwnTerms(narrowExpr, Operand.of(narrowExpr, views.get(narrowExpr), request));
-        Split split = splitter.split(wideExpr);
+        SplitOperand split = splitter.split(wideExpr);
         List<Summation> sums = new ArrayList<>();
-        for (Split.Folded part : split.folded()) {
+        for (SplitOperand.Folded part : split.folded()) {
             withRawNarrow(
                     narrow,
                     layoutOf.apply(part.at()),
                     (side, layout) -> sums.addAll(stacked(new WideSide.Folded(part.view()), side, layout)));
         }
-        for (Split.Piece piece : split.rest()) {
+        for (SplitOperand.Piece piece : split.rest()) {
             withRaw(
                     withItsOwnTerms(
                             piece.at().length == wideExpr.cols() ? wideExpr : wideExpr.select(piece.at()),

@@ -6,7 +6,7 @@ import java.util.List;
  * A wide operand, divided into the columns that can be read straight off a panel and the rest. So a few engineered
  * features, or a column with missing cells, do not cost a job its place in the stack.
  */
-record Split(List<Split.Folded> folded, List<Split.Piece> rest) {
+record SplitOperand(List<SplitOperand.Folded> folded, List<SplitOperand.Piece> rest) {
     /** @param at the operand's column for each column of the view */
     record Folded(FoldedView view, int[] at) {}
 
