@@ -17,7 +17,8 @@
 
 **What the fix broke.** An independent model-run test of it found an amount beside all the levels of two text columns refused: `solve` magnifies rounding along the levels' dependence, which the loop never entered.
 A ridge has no part along an exact dependence, so the script now adds a large penalty along it, which changes nothing but the conditioning. It looks only among flags, whose cells of X'X are counts.
+At first it took any column for a flag whose squares added up to a whole number. A further model-run test showed that every standardized column does, and got coefficients that were 1.4e-7 off. A flag's squares must now equal its sum.
 
 **Cost.** Amounts that depend on each other, beside a much smaller column, are refused unless the penalty settles them. Columns of unlike sizes take an eigendecomposition at the coordinator.
 
-**Tests.** The last three of `test_misread_arguments.py`.
+**Tests.** The last four of `test_misread_arguments.py`.

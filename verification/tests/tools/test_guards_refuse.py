@@ -77,6 +77,12 @@ def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked, 
     assert 'impute="fixed"' in refusal.value.hint
 
 
+@pytest.mark.parametrize("column", ["income", "fee"])
+def test_nor_does_a_mean_become_the_fill_that_the_sites_take(client, column):
+    with pytest.raises(errors.TooFewRows, match=f"gaps of '{column}' cannot be filled with its mean"):
+        logit(client, column, impute="mean")
+
+
 def test_a_median_that_the_sites_take_is_given(client):
     model = logit(client, "fee", impute="median")
     assert_array_equal(model.preprocess(LOANS).fee, LOANS.fee.fillna(LOANS.fee.median()))

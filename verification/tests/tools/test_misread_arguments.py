@@ -109,9 +109,9 @@ def test_a_large_column_does_not_end_conjugate_gradient_early(client, power):
     assert_allclose(found["beta"][:, 0], expected, rtol=1e-9)
 
 
-def exact_ridge(X, y):
+def exact_ridge(X, y, reg=1):
     rows = np.vectorize(Fraction)(np.column_stack([*X, y]).astype(float))
-    system = rows[:, :-1].T @ rows + np.eye(len(X), len(X) + 1, dtype=object)
+    system = rows[:, :-1].T @ rows + reg * np.eye(len(X), len(X) + 1, dtype=object)
     for i in range(len(X)):
         pivot = system[i] / system[i, i]
         system -= np.outer(system[:, i], pivot)
@@ -124,6 +124,13 @@ def test_an_amount_is_fitted_beside_all_the_levels_of_two_columns(client):
     label = "income / 1e6 + ltv - 0.5"
     found = call(client, "ridge_cg", columns=", ".join(columns), label=label, reg=1)
     assert_allclose(found["beta"][:, 0], exact_ridge([LOANS.eval(column) for column in columns], LOANS.eval(label)), rtol=1e-9)
+
+
+def test_standardized_columns_that_nearly_agree_are_not_taken_for_flags(client):
+    near = ["ltv", "ltv + secured / 1e7"]
+    columns = ["income / 1000", *(f"({column}) / {float(np.sqrt(np.mean(LOANS.eval(column) ** 2)))!r}" for column in near)]
+    found = call(client, "ridge_cg", columns=", ".join(columns), label="margin", reg=100)
+    assert_allclose(found["beta"][:, 0], exact_ridge([LOANS.eval(column) for column in columns], LOANS.margin, 100), rtol=1e-9)
 
 
 def test_large_columns_that_depend_on_each_other_get_no_wrong_shares(client):
