@@ -234,13 +234,14 @@ def test_strangers_at_a_partners_port_cannot_make_its_log_grow(joined):
     folder = joined.folder / "nodes" / "credit"
     partners = json.loads((folder / "config.json").read_text())["partners"]
     port = next(partner["port"] for partner in partners if partner["name"] == "credit")
+    earlier = len((folder / "output.log").read_text())
     for _ in range(20):
         with socket.create_connection(("127.0.0.1", port), 30) as stranger:
             stranger.sendall(b"GET / HTTP/1.1\r\n\r\n")
             with suppress(ConnectionError):
                 while stranger.recv(1024):
                     pass
-    assert "caller" not in (folder / "output.log").read_text()
+    assert "caller" not in (folder / "output.log").read_text()[earlier:]
 
 
 def test_logistic_regression_is_refused_with_its_price(joined):

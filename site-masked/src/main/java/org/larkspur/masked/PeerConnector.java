@@ -1,6 +1,7 @@
 package org.larkspur.masked;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -129,6 +130,8 @@ final class PeerConnector implements AutoCloseable {
         try {
             Optional<PeerConnection> connection = identify(socket);
             handedOver = connection.isPresent() && handOver(connection.get(), socket);
+        } catch (EOFException e) {
+            LOG.debug("A site hung up before it named its product", e);
         } catch (IOException | IllegalArgumentException e) {
             LOG.info("Turned a caller away: {}", e.getMessage());
         } catch (InterruptedException e) {
