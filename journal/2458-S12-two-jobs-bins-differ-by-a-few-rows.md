@@ -16,7 +16,7 @@ North's one barge was pooled with its tents when tents were rare at south, and a
 
 The library asks by `probe(M, bins=TRUE)`. At an open site that is a plain probe, so its bins are as before. `halved` is gone.
 
-**Tests.** `LibraryDifferencesTest` draws thresholds, segments, appends, erasures, corrections, lenders and calls, and compares the rows behind every count and total income that leaves. `LibraryBinsTest` forges fragments.
+**Tests.** `LibraryDifferencesTest` draws thresholds, segments, appends, erasures, corrections, lenders and calls, and compares the rows behind every count and total income that leaves. Under the rule as it was, two of its first four seeds showed cells 19 and 36 rows apart, and the others stopped at a misleading error. Sixteen seeds pass now. `LibraryBinsTest` forges fragments.
 `test_a_lenders_sums_for_two_sets_of_lenders_differ_by_no_few_rows` is the first case, on a cluster.
 
 **Cost.**
@@ -26,10 +26,12 @@ The library asks by `probe(M, bins=TRUE)`. At an open site that is a plain probe
 - A common level joins the pool if one lender's rare levels are too few without it, even where another lender's would have filled the pool. A one-hot fit then asks for `merge_levels`.
 - A refused edge reads its column to the end, once for each version, on one thread.
 
+**What failed.** Judging a model's edges beneath the bands of its score, too. The tutorial's stability index compares the borrowers under 30, at the smallest lender too few for some of them, and was left with one bin.
+
 **Set aside,** by reasoning.
 
 - A record of released edges would make answers depend on who asked first.
 - Wanting 50 rows only up to the nearest allowed edge gives finer bins, but an append can then allow a new edge beside an old one.
 - Hiding rare levels in the smallest or the largest common level: lenders and folds disagree on which that is, and the pool swallows them all.
 
-**Not covered.** Between two allowed edges lie enough rows, but perhaps only a few defaults, or a few amounts that are not 0. A fit's gradient tells as much.
+**Not covered.** Between two allowed edges lie enough rows, but perhaps only a few defaults, or a few amounts that are not 0. A fit's gradient tells as much. The bands of two different scores are different variables, and their counts may be close.

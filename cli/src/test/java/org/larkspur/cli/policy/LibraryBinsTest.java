@@ -72,6 +72,16 @@ class LibraryBinsTest {
                 .containsOnly(Refusal.CLOSE_BINS);
     }
 
+    @Test
+    void aModelsEdgesAreJudgedInASumOfItsScoreButNotInABandOfIt() throws IOException {
+        Lender north = open("north", 3000);
+        RowExpr score = test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1210).times(Matrix.scalar(0.3));
+
+        assertThat(incomeIn(score, north)).isEqualTo(Refusal.CLOSE_BINS);
+        assertThat(incomeIn(test(score, BinaryOp.GREATER, Double.NEGATIVE_INFINITY), north))
+                .isInstanceOf(Cells.class);
+    }
+
     /** North has one barge, and south one tent. Pooled with north's tents alone, the barge would show beside a job without south. */
     @Test
     void anotherLendersRareLevelHidesNoRow() throws IOException {

@@ -52,7 +52,10 @@ final class Splits {
             Optional<Split> split = levelsOf(step, snapshot).or(() -> edgeOf(step, segments));
             split.ifPresent(found::add);
             // The bands of a score tell rows apart by that score, and not by the bins beneath it.
-            return split.isPresent();
+            return split.isPresent()
+                    || (step.step().op().isLogical()
+                            && step.inputs().stream()
+                                    .noneMatch(input -> input.step().op().isLogical()));
         });
         return found;
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.PartRules;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Publication.Part;
@@ -33,16 +34,51 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
         return new Publication(next.version(), List.copyOf(parts));
     }
 
-    /** Without a record, the sizes that rule 7 remembers tell where the appends began. */
+    /** Without a record, the tables that rule 7 remembers tell where the batches began. */
     RowHistory historyOf(Part part) throws IOException {
         if (!part.history().isEmpty()) {
             return RowHistory.parse(part.history());
         }
-        long latest =
-                directory.table(part.table()).rows() - settings.threshold().getAsInt();
-        return RowHistory.FIRST.withBatchesFrom(restorer.rememberedSizes(part.dataset()).stream()
-                .filter(size -> size <= latest)
-                .toList());
+        SegmentedTable table = directory.table(part.table());
+        List<Long> starts = new ArrayList<>();
+        for (SegmentList old : restorer.rememberedLists(part.dataset())) {
+            if (old.rows() > 0 && old.rows() < table.rows()) {
+                starts.add(firstRowAfter(old, table, part.dataset()));
+            }
+        }
+        starts.removeIf(row -> table.rows() - row < settings.threshold().getAsInt());
+        return RowHistory.FIRST.withBatchesFrom(starts);
+    }
+
+    /** That is the older table's size only if no row has gone since. It is 0 if the rows have no keys, and have moved. */
+    private long firstRowAfter(SegmentList old, SegmentedTable table, DatasetName dataset) throws IOException {
+        if (!table.hasKeys()) {
+            Segment first = old.segments().getFirst();
+            boolean hasMoved = !first.equals(table.list().segments().getFirst())
+                    && restorer.hasFingerprints(first)
+                    && Fingerprints.changes(
+                                            restorer.fingerprintsOf(List.of(first), dataset),
+                                            restorer.fingerprintsOf(
+                                                    table.list().segments().subList(0, 1), dataset))
+                                    .altered()
+                            > first.rows() / 2;
+            return hasMoved ? 0 : old.rows();
+        }
+        long lastKey = old.segments().getLast().lastKey();
+        long low = 0;
+        for (long high = table.rows(); low < high; ) {
+            long middle = (low + high) / 2;
+            try (StoredRows.Cursor row = new StoredRows(table.files()).from(middle)) {
+                if (row.hasRow() && row.key() <= lastKey) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+        }
+        // The oldest lists have 0 for their keys. If new keys lie among the old, those at the end are no batch by
+        // themselves.
+        return lastKey == 0 ? old.rows() : low <= old.rows() ? low : 0;
     }
 
     private RowHistory historyAfter(Part served, SegmentedTable after, Publication next) throws IOException {

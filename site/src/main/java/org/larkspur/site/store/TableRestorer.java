@@ -125,11 +125,14 @@ final class TableRestorer {
 
     /** How many rows the dataset had in each of the versions that rule 7 remembers. */
     Set<Long> rememberedSizes(DatasetName dataset) throws IOException {
+        return rememberedLists(dataset).stream().map(SegmentList::rows).collect(Collectors.toSet());
+    }
+
+    List<SegmentList> rememberedLists(DatasetName dataset) throws IOException {
         return archive.history().stream()
                 .filter(part -> part.dataset().equals(dataset))
                 .flatMap(part -> listOf(part.table()).stream())
-                .map(SegmentList::rows)
-                .collect(Collectors.toSet());
+                .toList();
     }
 
     /**

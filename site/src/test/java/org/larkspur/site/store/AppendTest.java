@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.disk.FileStamp;
@@ -90,6 +92,37 @@ class AppendTest {
         try (SiteStore store = open(first)) {
             assertThat(store.current().tables().get(Disks.LOANS).history().batches())
                     .contains(1000L, 1060L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true, 1000", "200, true, 800", "0, false, 1000", "200, false, 0"})
+    void aTableWithoutAHistoryTakesNoNetGrowthForABatch(long dropped, boolean keyed, long lastBatch)
+            throws IOException {
+        List<Path> books = List.of(book(LongStream.range(0, 1000)), book(LongStream.range(dropped, 1260)));
+        for (Path folder : keyed ? List.<Path>of() : books) {
+            Path file = folder.resolve("loans.csv");
+            Files.writeString(file, Files.readString(file).replaceAll("(?m)^[^,]*,", ""));
+        }
+        try (SiteStore store = open(books.getFirst())) {
+            store.publishAndReport(books.getLast(), DroppedRows.ALLOW);
+        }
+        Secret secret = disks.settings(Duration.ZERO).keyDigestSecret();
+        VersionArchive archive = disks.archive();
+        try (TableDirectory directory = new TableDirectory(disks.state(), secret)) {
+            TableRestorer restorer =
+                    new TableRestorer(directory, archive, new TableImporter(directory, archive, secret), secret);
+            Publication.Part part = archive.history().stream()
+                    .filter(own -> restorer.listOf(own.table()).orElseThrow().rows() > 1000)
+                    .findAny()
+                    .orElseThrow()
+                    .with(RowHistory.UNRECORDED);
+            restorer.restore(new Publication(new DataVersion("last"), List.of(part)), Optional.empty());
+
+            assertThat(new BatchRule(disks.settings(Duration.ZERO), directory, restorer)
+                            .historyOf(part)
+                            .batches())
+                    .endsWith(lastBatch);
         }
     }
 
