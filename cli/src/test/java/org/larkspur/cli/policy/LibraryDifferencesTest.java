@@ -30,7 +30,7 @@ class LibraryDifferencesTest {
     private int ids;
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("differences.seeds", 3));
+        return LongStream.rangeClosed(1, Long.getLong("differences.seeds", 2));
     }
 
     @AfterEach

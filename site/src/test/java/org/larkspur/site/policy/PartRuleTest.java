@@ -397,6 +397,18 @@ class PartRuleTest {
         assertStays(site.sum(site.test("debt", BinaryOp.LESS, 20).zip(BinaryOp.MULTIPLY, site.column("other"))));
     }
 
+    @Test
+    @KnownIssue(value = "X7: the bins of two columns may nearly coincide", symptom = "the sum left")
+    void theZerosOfTwoColumnsMayNotNearlyCoincide() throws IOException {
+        add(0, 3000);
+        book.headMap(600L).values().forEach(row -> row[DEBT] = 0);
+        book.forEach((key, row) -> row[OTHER] *= row[DEBT] == 0 || key == 600 ? 0 : 1);
+        open(50, "");
+
+        assertStays(
+                site.sum(site.test("other", BinaryOp.LESS_OR_EQUAL, 0).zip(BinaryOp.MULTIPLY, site.column("income"))));
+    }
+
     private static void assertStays(Verdict verdict) {
         assertThat(verdict).as("the sum left").isInstanceOf(Verdict.Refused.class);
     }
