@@ -797,6 +797,8 @@ One entry for each bug, under its id.
 | [2459](2459-where-the-rule-is-weaker-than-its-slogan.md) | Where the rule for parts asks less than every combination |
 | [2460](2460-S5-a-site-counts-its-tied-rows.md) | S5: a row on an approved script's threshold showed in the estimated error |
 | [2461](2461-X4-masked-cells-and-new-rows.md) | X4: a masked cell was not counted among the new rows |
+| [2462](2462-an-upgrade-invents-a-small-batch.md) | An upgrade invented a small batch, and the site denied every sum |
+| [2463](2463-X7-the-bins-of-two-columns-nearly-coincide.md) | X7: the bins of two columns that nearly coincide give a whole row |
 | [2501](2501-T1-a-leader-without-sites-keeps-the-lead.md) | T1: A leader that has lost its links to the sites keeps the lead |
 | [2502](2502-T2-a-link-that-drops-large-packets-hangs-jobs.md) | T2: A link that drops large packets hangs jobs, with every health check green |
 | [2503](2503-T3-a-computed-name-needs-every-site.md) | T3: A script that computes a dataset's name needs every site |
@@ -826,6 +828,7 @@ One entry for each bug, under its id.
 | [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
 | [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
 | [2607](2607-M7-kept-versions-fill-the-workers.md) | M7: Kept versions filled the workers, and deleted blocks stayed there |
+| [2608](2608-M8-an-old-job-cannot-be-repeated-after-a-publication.md) | M8: A job that ran before 0.2.0 could not be repeated after the next publication |
 | [2609](2609-M9-an-upgrade-refuses-a-request-sent-again.md) | M9: After an upgrade, a call of the library that was sent again got 409 |
 | [2610](2610-M10-an-upgrade-under-running-nodes-admits-nothing.md) | M10: `cluster up` on a cluster that still ran the earlier release left it admitting nothing |
 | [2702](2702-K2-plain-numbers-in-two-currencies.md) | K2: plain numbers in different currencies are added |
@@ -852,3 +855,5 @@ One entry for each bug, under its id.
 | [2800](2800-the-record-against-the-promises.md) | The record of 200 analysts against the promises |
 | [2801](2801-seven-finds-against-the-import-and-the-library.md) | Seven finds against the fixes of the import and the library |
 | [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |
+| [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
