@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.FatalErrors;
@@ -83,6 +84,8 @@ public final class SiteMain {
                 StartChecks checks = StartChecks.USUAL;
                 while (true) {
                     checks = serveUntilDamaged(config, workers, http, checks);
+                    LogDiskWait.untilReadable(
+                            List.of(config.boundaryLog(), config.boundaryLogCopy()), LogDiskWait.PATIENCE, LOG::warn);
                 }
             }
         }
