@@ -9,6 +9,8 @@ A name can also depend on the data. If a run comes to a published dataset that i
 
 Pinning the further sites within the attempt was not chosen. Each site logs who is in an attempt when it opens, and the next leader relies on the stored pins being all.
 
-**Tests.** `ComputedNameTest` and `ExecutionTest`.
+An independent model-run test of this fix found that the queue still went by the rehearsal. So 250 jobs that waited for an unforeseen site kept their places, and held another up for 126 s. `OutageWatch` now goes by the datasets of a job's attempt, where it has one.
+
+**Tests.** `ComputedNameTest`, `ExecutionTest`, and `JobLimitsTest.aJobGivesUpItsPlaceForASiteThatItWasNotExpectedToNeed`.
 
 **Cost.** One more rehearsal for such a script, and a second run where the data decide the name.

@@ -24,6 +24,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.driver.DatasetNotPinned;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
@@ -103,6 +104,9 @@ public final class ScriptedEngine implements Engine {
         BooleanSupplier lost = () -> remoteIsLost && submission.args().containsKey("remote");
         recovery.open(new Sites(closed, lost, unanswered), attempt, submission, Set::of);
         started.add(attempt);
+        if (submission.args().containsKey("unforeseen") && attempt.number() == 1) {
+            throw new DatasetNotPinned(Set.of(new DatasetName("remote")));
+        }
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");

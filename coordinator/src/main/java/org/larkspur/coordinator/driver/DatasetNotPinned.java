@@ -7,7 +7,7 @@ import org.larkspur.algebra.id.DatasetName;
 public final class DatasetNotPinned extends RuntimeException {
     private final transient Set<DatasetName> needed;
 
-    DatasetNotPinned(Set<DatasetName> needed) {
+    public DatasetNotPinned(Set<DatasetName> needed) {
         super("it reads a dataset that the attempt has not pinned", null, false, false);
         this.needed = Set.copyOf(needed);
     }

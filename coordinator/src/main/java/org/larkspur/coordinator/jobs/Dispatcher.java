@@ -200,7 +200,8 @@ final class Dispatcher {
     }
 
     private void reconsider() {
-        Map<JobId, Availability> surveyed = outages.survey(jobsIfAnyWaits());
+        Map<JobId, Availability> surveyed =
+                outages.survey(jobsIfAnyWaits(), id -> attempt(id).flatMap(Attempt::knownDatasets));
         outages.failuresOf(neverStarted(surveyed.keySet())).forEach(this::failTogether);
         synchronized (this) {
             queue.note(surveyed);

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
@@ -27,15 +29,20 @@ final class OutageWatch {
     private final Engine engine;
     private final Map<JobId, Need> needs = new HashMap<>();
 
-    private record Need(Set<SiteId> named, Set<DatasetName> datasets, boolean isRepeat) {}
+    private record Need(Set<SiteId> named, Set<DatasetName> datasets, boolean isRepeat) {
+        Need reading(Set<DatasetName> others) {
+            return new Need(named, others, isRepeat);
+        }
+    }
 
     OutageWatch(JobDocuments documents, Engine engine) {
         this.documents = documents;
         this.engine = engine;
     }
 
-    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held. */
-    Map<JobId, Availability> survey(Set<JobId> jobs) {
+    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held.
+     * @param known the datasets of a job's attempt, which may be more than its script was expected to read */
+    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Set<DatasetName>>> known) {
         Map<JobId, Availability> found = new HashMap<>();
         if (jobs.isEmpty() || !engine.hasOutage()) {
             needs.clear();
@@ -54,9 +61,8 @@ final class OutageWatch {
                             job,
                             new Need(submission.sites(), engine.datasets(submission), submission.repeats() != null));
                 }
-                found.put(
-                        job,
-                        asked.computeIfAbsent(needs.get(job), need -> engine.availability(need.named, need.datasets)));
+                Need now = known.apply(job).map(needs.get(job)::reading).orElse(needs.get(job));
+                found.put(job, asked.computeIfAbsent(now, need -> engine.availability(need.named, need.datasets)));
             } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }

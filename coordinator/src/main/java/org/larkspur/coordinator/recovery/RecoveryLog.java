@@ -132,8 +132,13 @@ public final class RecoveryLog implements AutoCloseable {
     }
 
     /** Has a new attempt pin these datasets, in place of those that its script is expected to read. */
-    public void pinInstead(Set<DatasetName> datasets) {
+    public synchronized void pinInstead(Set<DatasetName> datasets) {
         needed = Optional.of(datasets);
+    }
+
+    /** Those that the attempt has pinned, or has been told to. Empty if only its script can tell. */
+    public synchronized Optional<Set<DatasetName>> knownDatasets() {
+        return state.getDatasetsCount() == 0 ? needed : Optional.of(datasetsOf(state));
     }
 
     public boolean isOpen() {
@@ -328,7 +333,7 @@ public final class RecoveryLog implements AutoCloseable {
         return new Resumption(state.getResumptions(), datasets, versions, trafficOf(state));
     }
 
-    private static Set<DatasetName> datasetsOf(RecoveryPiece.State state) {
+    private static Set<DatasetName> datasetsOf(RecoveryPiece.StateOrBuilder state) {
         return state.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet());
     }
 

@@ -95,6 +95,20 @@ class JobLimitsTest {
     }
 
     @Test
+    void aJobGivesUpItsPlaceForASiteThatItWasNotExpectedToNeed() throws IOException {
+        try (Coordinators cluster = start(new JobLimits(1, 1, 9, 9, 9, DAY))) {
+            Analyst ada = cluster.leader().ada();
+            String id = ada.submit("{'script': 'hold', 'args': {'unforeseen': 1}}");
+            await().until(() -> cluster.engine.started.size() == 2);
+            cluster.engine.remote = Availability.DELAYED;
+
+            ada.complete(1, 1);
+
+            assertThat(cluster.engine.interrupted).containsExactly(new AttemptId(new JobId(id), 2));
+        }
+    }
+
+    @Test
     void queuedJobsFailForALostSiteWithoutBeingStarted() throws IOException {
         try (Coordinators cluster = start(new JobLimits(1, 1, 99, 99, 9, DAY))) {
             Analyst ada = cluster.leader().ada();
