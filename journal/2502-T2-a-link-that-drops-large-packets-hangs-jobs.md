@@ -8,7 +8,7 @@ Found by an independent model-run check of the promises under faults. Behind a r
 
 - Beats on the bulk link carry receipts for both links. If a message is outstanding and no byte has come between two receipts, the site keeps its heartbeats back, so the 120 s begin then. After 8 s it hangs up (`DeliveryWatch`).
 - A call's headers are padded to 6 kB in each direction, so a path that drops full packets gives no new session. From there on it is an ordinary outage, which `waiting_for` and `/health` at both ends already show.
-- After a stall the site dials all coordinators again. Otherwise the followers would seem to hear it, and the lead would go to each in turn ([T1](2501-T1-a-leader-without-sites-keeps-the-lead.md)).
+- After a stall with the leader the site dials all coordinators again. Otherwise the followers would seem to hear it, and the lead would go to each in turn ([T1](2501-T1-a-leader-without-sites-keeps-the-lead.md)).
 - A path may pass the padding and still stall at every try. `FutileTries`, which masked builds already had, now ends such a round trip too, after about 135 s.
 
 A slow link was also taken for a dead one, since beats wait behind a long request and heartbeats behind many answers. Now the site repeats its heartbeat while a request is arriving, and answers stand in for heartbeats that are 20 s overdue.
@@ -18,6 +18,9 @@ A slow link was also taken for a dead one, since beats wait behind a long reques
 | Heartbeats on the bulk link | Each needs a line in the boundary log, and would wait behind a long answer |
 | A deadline for a round trip | A pass may rightly take many minutes |
 | Adding up the silences of successive sessions | Two short, unrelated faults in one long pass would fail the job |
+
+The first version hung up on all after a stall with any coordinator. An independent model-run test of it found that a slow link to one follower then failed jobs: its announcement took over 8 s, no beat came on the main link meanwhile,
+and the site hung up on the leader every 9 s. Now beats come from the start, and a follower's stall ends only its own session.
 
 **Tests.** `StalledLinkTest`, `GrpcLinkTest`, and the scenario `lossy-links`. All imitate the fault above TCP. No real MTU was changed.
 

@@ -116,6 +116,31 @@ class StalledLinkTest {
     }
 
     @Test
+    void aStalledLinkToAFollowerCostsTheLeaderNothing() throws Exception {
+        Connection toLeader = link(FIRST, LinkKind.MAIN);
+        link(SECOND, LinkKind.MAIN).stuckFromSite = true;
+
+        world.advance(20);
+
+        assertThat(toLeader.isOver()).isFalse();
+    }
+
+    @Test
+    void aLongAnnouncementOnASlowLinkIsWaitedFor() throws Exception {
+        world.restart(world.lender1);
+        world.spoil = link -> link.congested = link.site.equals(world.lender1.id);
+        world.advance(1);
+        Connection slow = link(FIRST, LinkKind.MAIN);
+
+        world.advance(30);
+        world.spoil = link -> link.congested = false;
+        world.advance(1);
+
+        assertThat(slow.isOver()).isFalse();
+        assertThat(world.hub().ready()).isTrue();
+    }
+
+    @Test
     void aLongPassIsWaitedFor() throws Exception {
         world.lender1.scansUntil = new CompletableFuture<>();
         assertWaitedFor(world.asking(job, scoreOf(LOANS)), () -> world.lender1.scansUntil.complete(null));

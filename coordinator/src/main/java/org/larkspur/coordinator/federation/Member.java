@@ -301,6 +301,9 @@ final class Member {
             leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
                     .addVersions(version.map(DataVersion::name).orElse("")));
             beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat.setLedger(progress.encode())));
+        } else {
+            // A long announcement may be on its way, and the site must not take this link for dead meanwhile.
+            beat(LinkKind.MAIN, Wire.Beat.newBuilder());
         }
         beat(
                 LinkKind.BULK,

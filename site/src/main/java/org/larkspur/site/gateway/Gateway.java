@@ -152,7 +152,7 @@ public final class Gateway implements AutoCloseable {
         // that.
         if (calls.values().stream().anyMatch(call -> call.session().hasStalled())) {
             LOG.warn(
-                    "A link to a coordinator has stalled in one direction, so all are dialled again. If that fails, check the path's MTU");
+                    "A link to the leader has stalled in one direction, so all are dialled again. If that fails, check the path's MTU");
             calls.values().forEach(call -> call.session().close());
         }
         calls.forEach((coordinator, call) -> {

@@ -69,6 +69,7 @@ final class Session {
     private Optional<CatalogAnnouncement> announced = Optional.empty();
     private PublicationState announcedPublication = PublicationState.UNSTATED;
     private volatile boolean admitted;
+    private volatile boolean leads;
     private volatile long beatAt;
 
     Session(
@@ -109,9 +110,9 @@ final class Session {
                 || listeners.values().stream().anyMatch(LinkListener::hasWaitedTooLong);
     }
 
-    /** Whether one link carries nothing in one direction, though the coordinator is there and the rest work. */
+    /** Whether one link to a leader carries nothing in one direction, though the rest work. */
     boolean hasStalled() {
-        return admitted
+        return leads
                 && !outbox.isClosed()
                 && listeners.get(LinkKind.BULK).isReceiving()
                 && (isStuckFor(SILENCE) || listeners.get(LinkKind.MAIN).hasWaitedTooLong());
@@ -186,6 +187,7 @@ final class Session {
             site.recordedByALeader(beat.getRecordedPublication(), beat.getRecordedProposal());
         }
         admitted = true;
+        leads = beat.getTerm() > 0;
         beatAt = clock.nanos();
         announce();
         heartbeats.answer(beat, attempts.fence());
