@@ -821,6 +821,7 @@ One entry for each bug, under its id.
 | [2525](2525-T25-a-costly-pass-holds-every-scan-thread.md) | T25: One wide job's thorough check held every scan thread, and outlasted its cancel |
 | [2526](2526-T26-kept-recipes-fill-a-guarded-sites-heap.md) | T26: Loops that carry a vector filled the heap of every site that needs approvals |
 | [2550](2550-a-restart-could-wait-for-ever.md) | A restart within the process could wait for ever |
+| [2551](2551-passing-read-errors-end-a-site.md) | Read errors that pass end a site's process |
 | [2601](2601-M1-a-cancel-hit-another-job.md) | M1: An operator's Cancel ended another analyst's job |
 | [2602](2602-M2-the-console-showed-what-was-not-so.md) | M2: The console showed what was not so |
 | [2603](2603-M3-unverified-addresses-signed-in.md) | M3: An ID token with an unverified address was admitted |
@@ -846,11 +847,14 @@ One entry for each bug, under its id.
 | [2725](2725-K25-an-archive-loses-a-segment-unnoticed.md) | K25: only an audit noticed a segment that an archive had lost |
 | [2727](2727-K27-both-copies-of-a-segment-are-lost.md) | K27: a site does not start once both copies of a segment are lost |
 | [2728](2728-K28-a-repeated-append-could-only-fail.md) | K28: a repeated append without keys could only fail |
+| [2739](2739-K39-a-restarted-leader-with-a-wrong-clock.md) | K39: A coordinator that restarts in an outage, with a wrong clock, fails jobs early or late |
 | [2740](2740-K40-suspended-jobs-fail-late-on-a-broken-link.md) | K40: Jobs that wait on a broken link between two sites fail late if all are suspended |
+| [2741](2741-K41-a-carried-vector-under-dying-leaders.md) | K41: A loop that carries a vector gets nowhere while leaders keep dying |
 | [2742](2742-K42-a-low-priority-waits-for-ever.md) | K42: A job of low priority can wait for ever |
 | [2746](2746-K46-a-suspended-job-loses-its-versions.md) | K46: A job that is suspended while a new leader pins it again loses its versions |
 | [2747](2747-K47-honest-files-that-are-refused.md) | K47: some honest files are refused |
 | [2749](2749-K49-aggregates-in-another-order-were-mispaired.md) | K49: aggregates that a run asked in another order were mispaired |
+| [2750](2750-H1-a-job-that-crashes-its-leaders.md) | H1: A job that crashes its leader is tried over 20 times |
 | [2754](2754-K54-a-loops-test-was-answered-two-ways.md) | K54: a run answered one test in two ways |
 | [2800](2800-the-record-against-the-promises.md) | The record of 200 analysts against the promises |
 | [2801](2801-seven-finds-against-the-import-and-the-library.md) | Seven finds against the fixes of the import and the library |
