@@ -797,6 +797,8 @@ One entry for each bug, under its id.
 | [2459](2459-where-the-rule-is-weaker-than-its-slogan.md) | Where the rule for parts asks less than every combination |
 | [2460](2460-S5-a-site-counts-its-tied-rows.md) | S5: a row on an approved script's threshold showed in the estimated error |
 | [2461](2461-X4-masked-cells-and-new-rows.md) | X4: a masked cell was not counted among the new rows |
+| [2462](2462-an-upgrade-invents-a-small-batch.md) | An upgrade invented a small batch, and the site denied every sum |
+| [2463](2463-X7-the-bins-of-two-columns-nearly-coincide.md) | X7: the bins of two columns that nearly coincide give a whole row |
 | [2501](2501-T1-a-leader-without-sites-keeps-the-lead.md) | T1: A leader that has lost its links to the sites keeps the lead |
 | [2502](2502-T2-a-link-that-drops-large-packets-hangs-jobs.md) | T2: A link that drops large packets hangs jobs, with every health check green |
 | [2503](2503-T3-a-computed-name-needs-every-site.md) | T3: A script that computes a dataset's name needs every site |
@@ -819,6 +821,7 @@ One entry for each bug, under its id.
 | [2525](2525-T25-a-costly-pass-holds-every-scan-thread.md) | T25: One wide job's thorough check held every scan thread, and outlasted its cancel |
 | [2526](2526-T26-kept-recipes-fill-a-guarded-sites-heap.md) | T26: Loops that carry a vector filled the heap of every site that needs approvals |
 | [2550](2550-a-restart-could-wait-for-ever.md) | A restart within the process could wait for ever |
+| [2551](2551-passing-read-errors-end-a-site.md) | Read errors that pass end a site's process |
 | [2601](2601-M1-a-cancel-hit-another-job.md) | M1: An operator's Cancel ended another analyst's job |
 | [2602](2602-M2-the-console-showed-what-was-not-so.md) | M2: The console showed what was not so |
 | [2603](2603-M3-unverified-addresses-signed-in.md) | M3: An ID token with an unverified address was admitted |
@@ -826,6 +829,7 @@ One entry for each bug, under its id.
 | [2605](2605-M5-a-repeat-fails-though-its-versions-are-kept.md) | M5: a repeat failed though every site kept its version |
 | [2606](2606-M6-lost-output-exited-0.md) | M6: A command exited 0 when its output could not be written |
 | [2607](2607-M7-kept-versions-fill-the-workers.md) | M7: Kept versions filled the workers, and deleted blocks stayed there |
+| [2608](2608-M8-an-old-job-cannot-be-repeated-after-a-publication.md) | M8: A job that ran before 0.2.0 could not be repeated after the next publication |
 | [2609](2609-M9-an-upgrade-refuses-a-request-sent-again.md) | M9: After an upgrade, a call of the library that was sent again got 409 |
 | [2610](2610-M10-an-upgrade-under-running-nodes-admits-nothing.md) | M10: `cluster up` on a cluster that still ran the earlier release left it admitting nothing |
 | [2702](2702-K2-plain-numbers-in-two-currencies.md) | K2: plain numbers in different currencies are added |
@@ -843,12 +847,17 @@ One entry for each bug, under its id.
 | [2725](2725-K25-an-archive-loses-a-segment-unnoticed.md) | K25: only an audit noticed a segment that an archive had lost |
 | [2727](2727-K27-both-copies-of-a-segment-are-lost.md) | K27: a site does not start once both copies of a segment are lost |
 | [2728](2728-K28-a-repeated-append-could-only-fail.md) | K28: a repeated append without keys could only fail |
+| [2739](2739-K39-a-restarted-leader-with-a-wrong-clock.md) | K39: A coordinator that restarts in an outage, with a wrong clock, fails jobs early or late |
 | [2740](2740-K40-suspended-jobs-fail-late-on-a-broken-link.md) | K40: Jobs that wait on a broken link between two sites fail late if all are suspended |
+| [2741](2741-K41-a-carried-vector-under-dying-leaders.md) | K41: A loop that carries a vector gets nowhere while leaders keep dying |
 | [2742](2742-K42-a-low-priority-waits-for-ever.md) | K42: A job of low priority can wait for ever |
 | [2746](2746-K46-a-suspended-job-loses-its-versions.md) | K46: A job that is suspended while a new leader pins it again loses its versions |
 | [2747](2747-K47-honest-files-that-are-refused.md) | K47: some honest files are refused |
 | [2749](2749-K49-aggregates-in-another-order-were-mispaired.md) | K49: aggregates that a run asked in another order were mispaired |
+| [2750](2750-H1-a-job-that-crashes-its-leaders.md) | H1: A job that crashes its leader is tried over 20 times |
 | [2754](2754-K54-a-loops-test-was-answered-two-ways.md) | K54: a run answered one test in two ways |
 | [2800](2800-the-record-against-the-promises.md) | The record of 200 analysts against the promises |
 | [2801](2801-seven-finds-against-the-import-and-the-library.md) | Seven finds against the fixes of the import and the library |
 | [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |
+| [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
+| [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
