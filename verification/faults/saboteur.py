@@ -67,8 +67,7 @@ class Saboteur:
         shutil.rmtree(self._backup(node), ignore_errors=True)
         with stopped(self._pid(node)):
             shutil.copytree(self._disk(node), self._backup(node) / "disk")
-            if node in self._watch.coordinators:
-                shutil.copytree(self._marks(node), self._backup(node) / "marks")
+            shutil.copytree(self._marks(node), self._backup(node) / "marks")
 
     def rot(self, site: str, byte_of_cell: int) -> Fault:
         """Changes cells all over the largest file of a site that runs on. It stands still, so it sees no new time."""
@@ -280,6 +279,11 @@ class Saboteur:
                 shutil.rmtree(self._marks(node))
                 if node in self._cluster.sites:
                     self._name_its_data(node)
+        elif disk == "old-mark":
+            _replace(self._marks(node), self._backup(node) / "marks")
+        elif disk == "swapped":
+            _swap(folder, self._backup(node) / "disk")
+            _swap(self._marks(node), self._backup(node) / "marks")
         else:
             _replace(folder, self._backup(node) / "disk")
             if disk == "restored":
@@ -318,6 +322,12 @@ def stopped(pid: int) -> Iterator[None]:
 def _replace(folder: Path, copy: Path) -> None:
     shutil.rmtree(folder)
     shutil.copytree(copy, folder)
+
+
+def _swap(folder: Path, copy: Path) -> None:
+    aside = folder.rename(copy.with_name("aside"))
+    copy.rename(folder)
+    aside.rename(copy)
 
 
 def _stands_still(pid: int) -> bool:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from random import Random
 from typing import Callable
 
-from . import machine_scenarios
+from . import machine_scenarios, operator_scenarios
 from .book import Book
 from .draws import draw_rounds
 from .moves import OUTAGE_SECONDS, hold, leader_first, lift_all, load_before_an_outage, outage, tempt_to_forget
@@ -410,6 +410,7 @@ SCENARIOS = {
     "blackout": Scenario(blackout, coordinators=1),
     "site-disks": Scenario(site_disks, coordinators=1),
     "replaced": Scenario(replaced),
+    "put-back": Scenario(operator_scenarios.put_back, coordinators=1),
     "log-archive": Scenario(log_archive, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),
     "rot-then-death": Scenario(rot_then_death, coordinators=1),
