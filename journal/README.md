@@ -737,6 +737,7 @@ One entry for each bug, under its id.
 | [2152](2152-A2-a-cap-in-a-later-loop.md) | A2: a later or outer loop capped a result that had few digits |
 | [2153](2153-R10-a-zero-across-sites-hid-a-balance.md) | R10: a zero across sites hid a balance that had rounded |
 | [2154](2154-R7-ties-under-the-narrowed-rule.md) | R7: ties were held only to NumPy in any order of the rows |
+| [2156](2156-the-fuzzer-on-aged-books.md) | The fuzzer on aged books |
 | [2201](2201-C1-gaps-are-filled-with-the-maximum.md) | C1: Gaps were filled with a column's largest value |
 | [2202](2202-C2-a-ratios-bins-count-other-rows.md) | C2: The bins of a ratio counted other rows than they held |
 | [2203](2203-C3-a-one-hot-fit-merges-a-large-level.md) | C3: A one-hot fit merged a large level |
