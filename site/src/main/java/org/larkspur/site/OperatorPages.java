@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.larkspur.protocol.link.EvictableCallers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +44,8 @@ public final class OperatorPages implements AutoCloseable {
     private final Map<String, Page> pages;
     private final ServerSocket port = new ServerSocket();
     private final Thread acceptor;
-    private final ExecutorService threads =
-            new ThreadPoolExecutor(THREADS, THREADS, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_CALLERS));
+    /** Each page has its own, so that publications which wait for each other hold up no health check. */
+    private final Map<Page, ExecutorService> threads = new IdentityHashMap<>();
 
     /** Those who are sending or reading. Each has a thread of its own, so a slow one holds up no page. */
     private final EvictableCallers callers = new EvictableCallers(MAX_CALLERS);
@@ -66,6 +68,11 @@ public final class OperatorPages implements AutoCloseable {
     /** @param pages by method and path, as in {@link #HEALTH} */
     public OperatorPages(SiteConfig.Http address, Map<String, Page> pages) throws IOException {
         this.pages = pages;
+        Stream.concat(pages.values().stream(), Stream.of(UNKNOWN))
+                .forEach(page -> threads.put(
+                        page,
+                        new ThreadPoolExecutor(
+                                THREADS, THREADS, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_CALLERS))));
         try {
             port.setReuseAddress(true);
             port.bind(new InetSocketAddress(address.host(), address.port()), MAX_CALLERS);
@@ -79,7 +86,9 @@ public final class OperatorPages implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow().forEach(waiting -> ((Future<?>) waiting).cancel(false));
+        threads.values().stream()
+                .flatMap(ofAPage -> ofAPage.shutdownNow().stream())
+                .forEach(waiting -> ((Future<?>) waiting).cancel(false));
         try {
             port.close();
             // The port is free only once nothing waits on it.
@@ -112,9 +121,8 @@ public final class OperatorPages implements AutoCloseable {
             caller.setSoTimeout(SILENCE_MILLIS);
             PageRequest request = PageRequest.read(caller);
             callers.leave(caller);
-            Reply reply = threads.submit(
-                            () -> pages.getOrDefault(request.page(), UNKNOWN).answer(request))
-                    .get();
+            Page page = pages.getOrDefault(request.page(), UNKNOWN);
+            Reply reply = threads.get(page).submit(() -> page.answer(request)).get();
             callers.enter(caller);
             send(reply, !request.page().startsWith("HEAD "), caller);
         } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {

@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ class OperatorPagesTest {
     private final List<Socket> sockets = new ArrayList<>();
     private OperatorPages pages;
     private int port;
+    private final Semaphore publishing = new Semaphore(0);
 
     @BeforeEach
     void start() throws IOException {
@@ -29,7 +31,10 @@ class OperatorPagesTest {
         }
         pages = new OperatorPages(
                 new SiteConfig.Http("127.0.0.1", port),
-                Map.of(OperatorPages.HEALTH, _ -> OperatorPages.Reply.health(true, "{}")));
+                Map.of(OperatorPages.HEALTH, _ -> OperatorPages.Reply.health(true, "{}"), "POST /publish", _ -> {
+                    publishing.acquireUninterruptibly();
+                    return OperatorPages.Reply.metrics("");
+                }));
     }
 
     @AfterEach
@@ -48,6 +53,22 @@ class OperatorPagesTest {
         }
 
         assertThat(replyTo("GET /health HTTP/1.1\r\nConnection: close\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void publicationsThatWaitHoldUpNoHealthCheck() throws Exception {
+        try {
+            for (int caller = 0; caller < 4; caller++) {
+                send("POST /publish HTTP/1.1\r\n\r\n");
+            }
+            while (publishing.getQueueLength() < 4) {
+                Thread.sleep(10);
+            }
+
+            assertThat(replyTo("GET /health HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+        } finally {
+            publishing.release(4);
+        }
     }
 
     @Test
