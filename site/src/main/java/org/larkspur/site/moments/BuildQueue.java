@@ -13,7 +13,7 @@ import org.larkspur.site.memory.Quota;
 
 /**
  * Keeps the memory of the builds under way within a budget. The others wait in rounds, one build of each analyst
- * to a round, and each job that waits for a build moves it a round forward.
+ * to a round, and each job that waits for a build moves it a round forward. Their steps have paid for them, which limits how many can wait.
  */
 final class BuildQueue {
 

@@ -48,7 +48,6 @@ public final class MomentService {
     private static final long MOST_CELLS = 1560L * 1560;
 
     private static final int MOST_FACTOR_COLUMNS = 16;
-    private static final int LONGEST_QUEUE = 4096;
 
     /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
     private static final long BYTES_OF_ANY_THREAD = 8L << 20;
@@ -212,9 +211,9 @@ public final class MomentService {
         return new ColumnView(view.dataset(), places, view.shifts(), view.scales(), view.exact(), view.rescaled());
     }
 
-    private boolean fits(Fragment.Moments moments) {
+    private static boolean fits(Fragment.Moments moments) {
         long cells = (long) Panel.widthFor(moments.resultRows()) * moments.resultCols();
-        return cells <= MOST_CELLS && queue.waiting() < LONGEST_QUEUE;
+        return cells <= MOST_CELLS;
     }
 
     private KeptTable table(Request request, Fragment.Moments moments) {
