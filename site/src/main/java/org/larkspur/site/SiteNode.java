@@ -95,7 +95,7 @@ public record SiteNode(
             throw e;
         }
         if (StoreMigration.isDue(settings)) {
-            ServedJobsFromLog.run(config.boundaryLog(), config.markDir());
+            ServedJobsFromLog.run(config.boundaryLog(), config.markDir(), config.boundaryLogArchives());
         }
         SiteStore store = StoreMigration.open(settings, config.sourceDir(), checks);
         Files.deleteIfExists(confirmation);

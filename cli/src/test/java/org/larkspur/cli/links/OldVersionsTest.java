@@ -8,6 +8,8 @@ import static org.larkspur.cli.links.Questions.SUBMISSION;
 import static org.larkspur.cli.links.Questions.firstColumnOf;
 import static org.larkspur.cli.links.Questions.scalar;
 
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +39,6 @@ import org.larkspur.planner.approval.Approver;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.migration.ServedJobsFromLog;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.testing.KnownIssue;
 import org.larkspur.testing.Syncs;
 
 /** A site does not take the coordinator's word that a job is a repeat. */
@@ -149,9 +151,6 @@ class OldVersionsTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "K23: a site that restarts while its disk is full forgets the jobs that it could not note",
-            symptom = "no longer has the version")
     void norIsItForgottenIfTheSiteRestartsFirst(@TempDir Path root) throws Exception {
         try (Simulation world = new Simulation(root).started()) {
             Path obstacle = Files.createFile(world.lender1.root.resolve("marks/served-jobs"));
@@ -176,8 +175,28 @@ class OldVersionsTest {
             Files.writeString(
                     oldLog.resolve(segment),
                     Files.readString(world.lender1.logFolder().resolve(segment)).replaceAll(",\"sites\":\\[.*?]", ""));
-            ServedJobsFromLog.run(oldLog, world.lender1.root.resolve("marks"));
+            ServedJobsFromLog.run(oldLog, world.lender1.root.resolve("marks"), List.of());
             world.lender1.publish(LOANS, 1);
+            assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void soCanOneWhoseLineIsOnlyInAnArchive(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            FolderImage.delete(world.lender1.root.resolve("marks/served-jobs"));
+            String segment = "000000000000000001.jsonl";
+            Path archive = Files.createDirectory(root.resolve("archive"));
+            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(archive.resolve(segment + ".gz")))) {
+                out.write(Files.readString(world.lender1.logFolder().resolve(segment))
+                        .replaceAll(",\"sites\":\\[.*?]", "")
+                        .getBytes(StandardCharsets.UTF_8));
+            }
+
+            ServedJobsFromLog.run(world.lender1.logFolder(), world.lender1.root.resolve("marks"), List.of(archive));
+            world.lender1.publish(LOANS, 1);
+
             assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
         }
     }

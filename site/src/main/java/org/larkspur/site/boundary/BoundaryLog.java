@@ -274,6 +274,10 @@ public final class BoundaryLog implements AutoCloseable {
         return head.seq() == 0 ? 1 : reconciliation.newestFirst().iterator().next();
     }
 
+    public Path folder() {
+        return folders.getFirst().path();
+    }
+
     private static Optional<String> hashOfLine(LogFolder folder, long seq) throws IOException {
         try {
             Long firstSeq = folder.firstSeqs().floor(seq);

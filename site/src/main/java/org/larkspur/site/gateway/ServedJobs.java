@@ -18,12 +18,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Sha256;
-import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.site.boundary.LoggedJob;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.OrphanedFiles;
 import org.slf4j.Logger;
@@ -53,16 +53,23 @@ public final class ServedJobs {
     private record Note(Path file, JobId job, String line) {}
 
     private final Path folder;
+    /** Is there until a line cannot be written. A file can be deleted even from a full disk. */
+    private final Path allWritten;
+
     private final Queue<Note> unwritten = new LinkedBlockingQueue<>(MOST_UNWRITTEN);
     private final AtomicBoolean retrying = new AtomicBoolean();
     private final Map<JobId, CompletableFuture<Void>> syncing = new ConcurrentHashMap<>();
 
     public ServedJobs(Path markFolder) {
         this.folder = markFolder.resolve("served-jobs");
+        this.allWritten = markFolder.resolve("all-jobs-noted");
     }
 
     void note(DataVersion version, AnalystId analyst, JobScript script, Job job) {
-        Note note = new Note(fileOf(version, analyst, script), job.id(), job.line());
+        note(new Note(fileOf(version, analyst, script), job.id(), job.line()));
+    }
+
+    private void note(Note note) {
         try {
             write(note);
         } catch (IOException e) {
@@ -70,17 +77,40 @@ public final class ServedJobs {
                     unwritten.offer(note)
                             ? "job {}: it cannot be noted for now: {}"
                             : "job {}: it cannot be repeated after the next publication: {}",
-                    job.id(),
+                    note.job(),
                     e.toString());
+            var _ = allWritten.toFile().delete();
         }
     }
 
-    /** For a job whose sites are not known, and which is therefore served again with any. */
-    public void noteWithoutSites(DataVersion version, AnalystId analyst, Subject script, JobId job) throws IOException {
-        write(new Note(
-                fileOf(version, analyst, JobScript.knownBy(Optional.of(script.lineage()))),
-                job,
-                lineWithoutSites(job)));
+    /** If its sites are not known, it is served again with any. */
+    public void note(LoggedJob logged) {
+        JobScript script = JobScript.knownBy(Optional.of(logged.script().lineage()));
+        Job job = new Job(logged.id(), logged.sites().orElse(List.of()));
+        if (!has(logged.version(), logged.analyst(), script, job)) {
+            note(new Note(
+                    fileOf(logged.version(), logged.analyst(), script),
+                    job.id(),
+                    logged.sites().isPresent() ? job.line() : lineWithoutSites(job.id())));
+        }
+    }
+
+    /** For a site's start. If it stopped with lines unwritten, it finds their jobs in its boundary log. */
+    void catchUp(Path logFolder, Collection<DataVersion> versions) throws IOException {
+        if (Files.exists(allWritten)) {
+            return;
+        }
+        LoggedJob.allIn(logFolder)
+                .filter(job -> versions.contains(job.version()))
+                .forEach(this::note);
+        awaitSyncs();
+        try {
+            if (unwritten.isEmpty()) {
+                Files.createFile(allWritten);
+            }
+        } catch (IOException e) {
+            LOG.debug("The boundary log will be read again at the next start", e);
+        }
     }
 
     private static String lineWithoutSites(JobId job) {
