@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.driver.DatasetNotPinned;
 import org.larkspur.coordinator.driver.Driver;
@@ -44,6 +45,25 @@ class ComputedNameTest {
                     .needed());
 
             assertThat(total(world, script, 2, second)).isEqualTo(TestSite.sum(0, 0));
+        }
+    }
+
+    @Test
+    void aLateAttemptDoesNotPinASiteThatIsDownAndThatItHasNotRead(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started();
+                RecoveryLog log = new RecoveryLog()) {
+            DatasetName extra = new DatasetName("extra");
+            world.lender1.publish(extra, 0);
+            world.cut("partner-3");
+            world.advance(10);
+            String script = """
+                    if (sum(read('loans')[, 1] ^ 2) < 0) { start = 'loan'; end = 's' } else { start = 'ext'; end = 'ra' }
+                    write(sum(read(start + end)[, 1]), 'total')
+                    """;
+
+            assertThat(catchThrowableOfType(DatasetNotPinned.class, () -> total(world, script, 5, log))
+                            .needed())
+                    .containsOnly(Questions.LOANS, extra);
         }
     }
 

@@ -40,7 +40,7 @@ public final class Driver implements Engine {
     /** Each job's log has this much, so that those of a burst leave most of the heap to the jobs themselves. */
     private static final long MOST_BYTES_LOGGED = Runtime.getRuntime().maxMemory() / 1024;
 
-    /** A script that still meets a new dataset after so many attempts has all of them pinned. */
+    /** A script that still meets a new dataset after so many attempts has all of them pinned whose sites can be reached. */
     private static final int ATTEMPTS_TO_FIND_NAMES = 5;
 
     private final Consortium consortium;
@@ -90,7 +90,12 @@ public final class Driver implements Engine {
                 read.retainAll(published);
                 if (!federation.catalog().names().containsAll(read)) {
                     read.addAll(federation.catalog().names());
-                    throw new DatasetNotPinned(attempt.number() < ATTEMPTS_TO_FIND_NAMES ? read : published);
+                    if (attempt.number() >= ATTEMPTS_TO_FIND_NAMES) {
+                        published.stream()
+                                .filter(other -> sites.availability(Set.of(other)) == Availability.AVAILABLE)
+                                .forEach(read::add);
+                    }
+                    throw new DatasetNotPinned(read);
                 }
             }
             throw failure;
