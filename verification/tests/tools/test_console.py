@@ -4,6 +4,7 @@ import json
 import re
 import urllib.request
 from contextlib import contextmanager, suppress
+from hashlib import sha256
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import HTTPSHandler, ProxyHandler
@@ -151,6 +152,31 @@ def test_it_shows_nothing_without_the_owners_token(page, client, named):
     page.find(".empty", "None yet")
     page.visit(f"#/jobs/{result.job_id}")
     page.find(".empty", "no such job")
+
+
+def test_a_sign_in_that_expires_takes_an_open_page_away_until_the_next(page, named):
+    def grant(token, expiry):
+        for file in named.folder.glob("nodes/*/keys/tokens.sha256"):
+            others = [line for line in file.read_text().splitlines() if " visitor " not in line]
+            draft = file.with_suffix(".draft")
+            draft.write_text("\n".join([*others, f"{sha256(token.encode()).hexdigest()} visitor {expiry}", ""]))
+            draft.replace(file)
+
+    grant("first", "2999-01-01T00:00:00Z")
+    page.find("#sign-out").click()
+    page.sign_in("first")
+    page.find("h1", "Jobs")
+    page.visit("#/data")
+    page.find(".range", "north")
+
+    grant("first", "2001-01-01T00:00:00Z")
+    page.find(".problem", "expired")
+    assert page.all(".range") == []
+    assert page.driver.execute_script("return sessionStorage.getItem('token')") is None
+
+    grant("second", "2999-01-01T00:00:00Z")
+    page.sign_in("second")
+    page.find(".range", "north")
 
 
 def test_a_follower_sends_the_browser_to_the_leader(page, named):
