@@ -41,6 +41,7 @@ import org.larkspur.coordinator.ledger.Succession;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
 import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
@@ -173,7 +174,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Hub hub = own(new Hub(config.siteIds(), register, Scheduler.system(), config.wanBytesPerSecond()));
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
-        Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        Jobs jobs = own(new Jobs(ledger, config.markDir(), new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        FatalErrors.beforeExit(jobs::dying);
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new LeadershipListener(ledger, register, retention, membership, hub, jobs));
         parts.push(ledger);
@@ -189,7 +191,11 @@ public final class CoordinatorNode implements AutoCloseable {
                         membership::remove),
                 meters));
         own(new LeadReview(
-                ledger, Set.copyOf(config.sites()), () -> candidacy(hub, api, credentials), System::nanoTime));
+                ledger,
+                Set.copyOf(config.sites()),
+                () -> candidacy(hub, api, credentials),
+                hub::sitesOfAttempts,
+                System::nanoTime));
         measure(meters, ledger, jobs, hub);
         if (WarmUp.isWanted()) {
             own(new CoordinatorWarmUp(

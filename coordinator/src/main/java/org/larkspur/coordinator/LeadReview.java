@@ -2,6 +2,7 @@ package org.larkspur.coordinator;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -26,6 +27,7 @@ final class LeadReview implements AutoCloseable {
 
     private final Ledger ledger;
     private final Supplier<Optional<Candidacy>> own;
+    private final Supplier<List<Set<String>>> sitesOfJobs;
     private final LongSupplier nanos;
     private final SuccessorChoice choice;
     private final PeriodicTask polling;
@@ -33,7 +35,13 @@ final class LeadReview implements AutoCloseable {
     private long restsUntil;
 
     /** @param own empty while this coordinator should not be given the lead */
-    LeadReview(Ledger ledger, Set<String> sites, Supplier<Optional<Candidacy>> own, LongSupplier nanos) {
+    LeadReview(
+            Ledger ledger,
+            Set<String> sites,
+            Supplier<Optional<Candidacy>> own,
+            Supplier<List<Set<String>>> sitesOfJobs,
+            LongSupplier nanos) {
+        this.sitesOfJobs = sitesOfJobs;
         this.ledger = ledger;
         this.own = own;
         this.nanos = nanos;
@@ -54,7 +62,8 @@ final class LeadReview implements AutoCloseable {
             return;
         }
         own.get()
-                .flatMap(mine -> choice.after(mine, ledger.succession().askPeers(), nanos.getAsLong()))
+                .flatMap(mine ->
+                        choice.after(mine, ledger.succession().askPeers(), sitesOfJobs.get(), nanos.getAsLong()))
                 .ifPresent(this::handOver);
     }
 

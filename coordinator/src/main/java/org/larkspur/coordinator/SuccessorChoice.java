@@ -3,14 +3,16 @@ package org.larkspur.coordinator;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.coordinator.ledger.Succession.Candidacy;
 
 /**
- * Decides from a leader's polls whether a peer should lead instead: one that has heard more sites for a while, or one that keeps
- * sending on analysts who never arrive. The lead never goes to a peer that hears fewer sites, so it cannot go round in a circle.
+ * Decides from a leader's polls whether a peer should lead instead: one that has been better placed for a while, or one that keeps
+ * sending on analysts who never arrive. It is better placed if it hears all the sites of more running jobs, or of as many and more
+ * sites. The lead never goes to a peer that is worse placed, so it cannot go round in a circle while the same jobs run.
  */
 final class SuccessorChoice {
     /** A site that comes back dials all coordinators well within this time. */
@@ -32,17 +34,20 @@ final class SuccessorChoice {
         this.listed = listed;
     }
 
-    Optional<Successor> after(Candidacy own, Map<String, Candidacy> answers, long nanos) {
+    /** @param jobs the sites of each running job */
+    Optional<Successor> after(Candidacy own, Map<String, Candidacy> answers, List<Set<String>> jobs, long nanos) {
         boolean reached = own.requests() != ownRequests;
         ownRequests = own.requests();
         peers.keySet().retainAll(answers.keySet());
         answers.forEach((name, answer) -> {
             Peer peer = peers.computeIfAbsent(name, _ -> new Peer(name, answer.redirects(), nanos));
-            peer.noteSites(heardBy(answer) - heardBy(own), nanos);
+            peer.noteAdvantage(
+                    new Advantage(servedBy(answer, jobs) - servedBy(own, jobs), heardBy(answer) - heardBy(own)), nanos);
             peer.noteRedirects(answer.redirects(), reached, nanos);
         });
         return peers.values().stream()
-                .sorted(Comparator.comparingLong(peer -> -peer.moreSites))
+                .sorted(Comparator.<Peer>comparingLong(peer -> -peer.advantage.jobs())
+                        .thenComparingLong(peer -> -peer.advantage.sites()))
                 .flatMap(peer -> peer.reasonToLead(nanos).map(reason -> new Successor(peer.name, reason)).stream())
                 .findFirst();
     }
@@ -51,13 +56,24 @@ final class SuccessorChoice {
         peers.clear();
     }
 
+    private static long servedBy(Candidacy coordinator, List<Set<String>> jobs) {
+        return jobs.stream().filter(coordinator.sites()::containsAll).count();
+    }
+
     private long heardBy(Candidacy coordinator) {
         return coordinator.sites().stream().filter(listed::contains).count();
     }
 
+    /** How many more jobs a peer could serve than the leader, and how many more sites it hears. */
+    private record Advantage(long jobs, long sites) {
+        int sign() {
+            return Long.signum(jobs != 0 ? jobs : sites);
+        }
+    }
+
     private static final class Peer {
         private final String name;
-        private long moreSites;
+        private Advantage advantage = new Advantage(0, 0);
         private long aheadSince;
         private long redirects;
 
@@ -73,11 +89,11 @@ final class SuccessorChoice {
             this.lastInVainAt = nanos;
         }
 
-        void noteSites(long more, long nanos) {
-            if (moreSites <= 0) {
+        void noteAdvantage(Advantage now, long nanos) {
+            if (advantage.sign() <= 0) {
                 aheadSince = nanos;
             }
-            moreSites = more;
+            advantage = now;
         }
 
         void noteRedirects(long count, boolean leaderWasReached, long nanos) {
@@ -94,10 +110,15 @@ final class SuccessorChoice {
         }
 
         Optional<String> reasonToLead(long nanos) {
-            if (moreSites > 0 && nanos - aheadSince >= PATIENCE.toNanos()) {
-                return Optional.of("it hears %d more of the sites".formatted(moreSites));
+            if (advantage.sign() > 0 && nanos - aheadSince >= PATIENCE.toNanos()) {
+                return Optional.of(
+                        advantage.jobs() > 0
+                                ? "it hears all the sites of %d more jobs".formatted(advantage.jobs())
+                                : "it hears %d more of the sites".formatted(advantage.sites()));
             }
-            return moreSites >= 0 && inVain >= LEAST_REDIRECTS && lastInVainAt - firstInVainAt >= PATIENCE.toNanos()
+            return advantage.sign() >= 0
+                            && inVain >= LEAST_REDIRECTS
+                            && lastInVainAt - firstInVainAt >= PATIENCE.toNanos()
                     ? Optional.of("the analysts that it sends here do not arrive")
                     : Optional.empty();
         }

@@ -212,7 +212,7 @@ public final class Coordinators implements AutoCloseable {
             Migration.run(config);
             ledger = new Ledger(config);
             inherited = new InheritedJobs(config, ledger.imports());
-            jobs = new Jobs(ledger, engine, limits, _ -> Optional.empty());
+            jobs = new Jobs(ledger, markDir, engine, limits, _ -> Optional.empty());
             Map<String, URI> apis = nodes.stream().collect(Collectors.toMap(node -> node.name, Node::uri));
             api = new ApiServer(
                     new ApiConfig(

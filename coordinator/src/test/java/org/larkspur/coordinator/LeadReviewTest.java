@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.ledger.Succession.Candidacy;
+import org.larkspur.testing.KnownIssue;
 
 class LeadReviewTest {
     private static final Set<String> SITES = Set.of("lender-01");
@@ -36,6 +37,21 @@ class LeadReviewTest {
         }
     }
 
+    @Test
+    @KnownIssue(
+            value = "T1: a leader that only some analysts reach keeps the lead",
+            symptom = "reaches only a follower")
+    void anAnalystWhoCannotReachTheLeaderIsServedWhileOthersCan(@TempDir Path folder) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Node follower = cluster.others(cluster.leader()).getLast();
+            int status = await().until(() -> follower.ada().get("/v1/jobs").status(), any -> any != 503);
+
+            assertThat(status == 200 && !follower.leads())
+                    .as("served, though she reaches only a follower")
+                    .isTrue();
+        }
+    }
+
     /** On a clock that runs eight times too fast. */
     private LeadReview review(Node node) {
         return new LeadReview(
@@ -43,6 +59,7 @@ class LeadReviewTest {
                 SITES,
                 () -> Optional.of(new Candidacy(
                         hearing.contains(node) ? SITES : Set.of(), node.api.requests(), node.api.redirects())),
+                List::of,
                 () -> 8 * System.nanoTime());
     }
 }

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.AxisNames;
@@ -78,7 +79,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard")
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard", "loop")
                         .contains(submission.script())
                 && !submission.script().startsWith("#")) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
@@ -110,11 +111,20 @@ public final class ScriptedEngine implements Engine {
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
-            case "gorge" -> throw new OutOfMemoryError("Java heap space");
+            case "gorge" -> {
+                if (!submission.args().containsKey("times") || attempt.number() <= argument(submission, "times")) {
+                    throw new OutOfMemoryError("Java heap space");
+                }
+            }
             case "relapse" -> relapse(attempt);
             case "hoard" -> {
                 claimHalfOfTheHeap(attempt);
                 hold(attempt);
+            }
+            case "loop" -> {
+                while (!release.await(10, TimeUnit.MILLISECONDS)) {
+                    MemoryAccount.current().hold(attempt, 1);
+                }
             }
             case "hold", "persist" -> hold(attempt);
             default -> {}

@@ -3,6 +3,7 @@ package org.larkspur.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -13,6 +14,20 @@ import org.larkspur.coordinator.ledger.Succession.Candidacy;
 
 class SuccessorChoiceTest {
     private static final Set<String> ALL = Set.of("north", "south", "west");
+
+    private List<Set<String>> jobs = List.of();
+
+    @Test
+    void theSitesThatRunningJobsNeedCountFirst() {
+        jobs = List.of(Set.of("south"));
+
+        assertThat(secondOfHandOver(_ -> hearing("north", "west"), _ -> hearing("south")))
+                .hasValue(15);
+        assertThat(secondOfHandOver(_ -> hearing("south"), _ -> hearing("north", "west")))
+                .isEmpty();
+        assertThat(secondOfHandOver(_ -> hearing("south"), at -> redirecting(Set.of("north"), at)))
+                .isEmpty();
+    }
 
     @Test
     void aPeerThatHearsOneSiteMoreLeadsAfterAWhile() {
@@ -62,12 +77,13 @@ class SuccessorChoiceTest {
         return new Candidacy(sites, count, count);
     }
 
-    private static OptionalInt secondOfHandOver(IntFunction<Candidacy> leader, IntFunction<Candidacy> peer) {
+    private OptionalInt secondOfHandOver(IntFunction<Candidacy> leader, IntFunction<Candidacy> peer) {
         SuccessorChoice choice = new SuccessorChoice(ALL);
         return IntStream.range(0, 600)
                 .filter(at -> choice.after(
                                 leader.apply(at),
                                 Map.of("peer", peer.apply(at)),
+                                jobs,
                                 Duration.ofSeconds(at).toNanos())
                         .isPresent())
                 .findFirst();

@@ -81,7 +81,7 @@ public enum Refusal implements Answer {
     PEER_LOST(
             ErrorCode.SITE_UNREACHABLE,
             "the site could not keep up a link to the other site of a masked product",
-            "Ask the two sites' operators to check that the partner's port can be reached, and what the partner's log says: its mark_dir may be full."),
+            "Ask the two sites' operators to check that the partner's port can be reached, and what their logs say: a certificate may be revoked or expired, or the partner's mark_dir full."),
     DIFFERENT_KEYS(
             ErrorCode.KEY_MISMATCH,
             "the datasets do not have the same keys",

@@ -7,6 +7,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.link.Acceptor;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
@@ -30,6 +32,8 @@ final class Connection {
     volatile boolean stuckFromSite;
 
     volatile boolean stuckToSite;
+    /** The next message to the site meets a full heap. */
+    volatile boolean heapIsFull;
 
     private final Link.Listener atSite;
     private Optional<Link.Listener> atCoordinator = Optional.empty();
@@ -101,6 +105,12 @@ final class Connection {
         return new Link() {
             @Override
             public void send(ByteString message) {
+                if (heapIsFull
+                        && Messages.parse(Wire.ToSite.getDefaultInstance(), message)
+                                .hasStep()) {
+                    heapIsFull = false;
+                    throw new OutOfMemoryError();
+                }
                 outgoing.add(message);
             }
 

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.coordinator.driver.Driver;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
@@ -62,6 +66,39 @@ class LongChainTest {
             assertThat(result.values()).containsExactly(pooled().values(), within(1e-12));
             assertThat(world.lender1.lines("forgotten")).isNotEmpty();
             assertThat(world.lender2.lines("forgotten")).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aRebuildGoesOnUnderLeadersThatEachLastForOnlyAPartOfIt(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            AttemptId attempt = Questions.attempt("long");
+            Submission submission = new Submission(new AnalystId("ada"), SCRIPT, new TreeMap<>());
+            List<byte[]> pieces = new CopyOnWriteArrayList<>();
+            List<Long> stored = new ArrayList<>();
+            for (int leader = 0; leader <= 8 && stored.stream().distinct().count() < 2; leader++) {
+                RecoveryLog log =
+                        RecoveryLog.resuming(pieces.size(), pieces::get).orElseGet(RecoveryLog::new);
+                log.storeIn(() -> log.takePiece(true).ifPresent(pieces::add));
+                AtomicInteger repliesLeft = new AtomicInteger(leader == 0 ? 10 : 3);
+                world.tamper = (site, message) ->
+                        site.equals(world.lender1.id) && message.hasReply() && repliesLeft.decrementAndGet() < 0
+                                ? List.of()
+                                : List.of(message);
+                Future<JobResult> job =
+                        world.begin(() -> new Driver(world.hub()).run(attempt, submission, RunOptions.DEFAULT, log));
+                world.until(() -> job.isDone() || repliesLeft.get() < 0);
+                log.takePiece(true).ifPresent(pieces::add);
+                stored.add(log.storedBytes());
+                if (leader == 0) {
+                    world.restart(world.lender1);
+                }
+                world.hub().lead(leader + 2, List.of(attempt));
+                world.advance(1);
+            }
+
+            assertThat(stored).as("bytes of replies, after each leader").hasSizeGreaterThan(2);
+            assertThat(stored.getLast()).isGreaterThan(stored.getFirst());
         }
     }
 

@@ -1,6 +1,7 @@
 package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.BUREAU;
 import static org.larkspur.cli.links.Questions.LOANS;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -29,7 +31,6 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.SiteRegister;
-import org.larkspur.testing.KnownIssue;
 
 /** After 120 s, and not before, the jobs that need an unreachable site fail within 10 s. */
 @Timeout(120)
@@ -105,6 +106,21 @@ class OutageTest {
     }
 
     @Test
+    void aLostSiteCountsOnlyAgainstTheSuspendedJobsThatAreKnownToNeedIt() throws Exception {
+        Federation answered = world.started().open("answered", LOANS);
+        Federation asking = world.open("asking", LOANS);
+        world.ask(answered, scoreOf(LOANS));
+        world.ask(asking, scoreOf(LOANS));
+        world.cut(LENDER);
+        world.asking(asking, scoreOf(LOANS)).cancel(true);
+
+        world.advance(130);
+
+        assertThatCode(answered::requireSites).doesNotThrowAnyException();
+        assertThatThrownBy(asking::requireSites).hasMessageContaining(LENDER);
+    }
+
+    @Test
     void aSitePausedFor30SecondsIsNotEvenAskedAgain() throws Exception {
         Federation job = world.started().open("job", LOANS);
         world.setPaused(LENDER, true);
@@ -163,20 +179,19 @@ class OutageTest {
         assertFailsBetween(50, 60, world.opening(FIRST, "job", LOANS));
     }
 
-    @Test
-    @KnownIssue(value = "K39: a restarted leader with a wrong clock fails jobs early", symptom = "after 119 s")
-    void theDeadlineHoldsWhenARestartedLeadersClockIsAhead() throws Exception {
+    @ParameterizedTest(name = "{0} s ahead, after a stop of {1} s")
+    @CsvSource({"2678400, 0", "25, 2", "-2678400, 20"})
+    void theDeadlineHoldsWhenARestartedLeadersClockIsWrong(int ahead, int stop) throws Exception {
         world.started().cut(LENDER);
         world.advance(60);
-        world.clockOf(FIRST).moveWallClock(Duration.ofDays(31));
+        world.kill(FIRST);
+        world.advance(stop);
+        world.clockOf(FIRST).moveWallClock(Duration.ofSeconds(ahead));
         world.register = withoutAges(world.register);
         world.restart(FIRST);
         world.hub().lead(2);
-        Future<?> job = world.opening(FIRST, "job", LOANS);
 
-        world.advance(59);
-
-        assertThat(job).as("after 119 s").isNotDone();
+        assertFailsBetween(60 - stop, 70 - stop, world.opening(FIRST, "job", LOANS));
     }
 
     /** As a ledger that was read from its database. */

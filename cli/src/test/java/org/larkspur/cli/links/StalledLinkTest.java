@@ -22,6 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.coordinator.federation.Federation;
@@ -29,6 +31,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.link.LinkKind;
+import org.larkspur.testing.KnownIssue;
 
 /** A link that owes an answer and moves no byte is down. A slow link is not, nor is a site with a long pass. */
 @Timeout(120)
@@ -83,12 +86,27 @@ class StalledLinkTest {
         assertUnreachable(step);
     }
 
-    @Test
-    void aSiteThatAlwaysComesBackButNeverGetsTheRequestFailsTheJob() {
+    private void stallEveryStep() {
         world.spoil = link -> link.stuckToSite |= link.site.equals(world.lender1.id)
                 && link.toSite.stream()
                         .anyMatch(bytes -> Messages.parse(Wire.ToSite.getDefaultInstance(), bytes)
                                 .hasStep());
+    }
+
+    @Test
+    @KnownIssue(value = "T2: a link that stalls on every try fails its jobs late", symptom = "after 130 s")
+    void aLinkThatStallsOnEveryTryFailsTheJobOnTime() {
+        stallEveryStep();
+        Future<?> step = world.asking(job, scoreOf(LOANS));
+
+        world.advance(130);
+
+        assertThat(step).as("after 130 s").isDone();
+    }
+
+    @Test
+    void aSiteThatAlwaysComesBackButNeverGetsTheRequestFailsTheJob() {
+        stallEveryStep();
         Future<?> step = world.asking(job, scoreOf(LOANS));
 
         world.advance(10);
@@ -138,6 +156,18 @@ class StalledLinkTest {
 
         assertThat(slow.isOver()).isFalse();
         assertThat(world.hub().ready()).isTrue();
+    }
+
+    @Test
+    void aStepThatCouldNotBeSentDoesNotSpoilTheLink() throws Exception {
+        Work work = Questions.sums(Questions.X.times(Matrix.filled(TestSite.COLS, 100, 1)));
+
+        for (int step = 0; step < 3; step++) {
+            link(FIRST, LinkKind.MAIN).heapIsFull = true;
+            assertThat(world.asking(job, work)).isDone();
+        }
+
+        assertThat(world.ask(job, work)).hasOnlyElementsOfType(Cells.class);
     }
 
     @Test

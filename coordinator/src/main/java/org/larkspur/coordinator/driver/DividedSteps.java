@@ -175,6 +175,11 @@ final class DividedSteps implements Federation {
     }
 
     @Override
+    public Map<SiteId, Set<Lineage>> inheritedValues() {
+        return sites.inheritedValues();
+    }
+
+    @Override
     public Traffic traffic() {
         return sites.traffic();
     }

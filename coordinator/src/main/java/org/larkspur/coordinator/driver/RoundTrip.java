@@ -40,11 +40,15 @@ final class RoundTrip {
     private final Map<Lineage, Map<SiteId, Answer>> answers = new HashMap<>();
     private final Federation federation;
     private final KeptValueTracker keeping;
+    /** The checkpoints that an earlier leader's rebuild has left at each site, until this one has gone on from them. */
+    private final Map<SiteId, Set<Lineage>> rebuilt = new HashMap<>();
 
     RoundTrip(List<Question> questions, Federation federation, KeptValueTracker keeping) {
         questions.forEach(question -> this.questions.putIfAbsent(question.lineage(), question));
         this.federation = federation;
         this.keeping = keeping;
+
+        federation.inheritedValues().forEach((site, values) -> rebuilt.put(site, keeping.checkpointsAmong(values)));
     }
 
     /** @param marked gives each fragment with the values that the sites keep or recall */
@@ -78,6 +82,7 @@ final class RoundTrip {
         Set<SiteId> inStages = new HashSet<>(losses.keySet());
         inStages.removeIf(site -> losses.get(site) >= LOSSES_BEFORE_WHOLE_RECIPE && canBeSent(site, whole));
         replayStages(inStages);
+        rebuilt.clear();
         return exchange(work(site -> {
             if (inStages.contains(site)) {
                 return staged;
@@ -114,7 +119,7 @@ final class RoundTrip {
     private void replayStages(Set<SiteId> forgetful) throws InterruptedException {
         NavigableMap<Integer, Map<SiteId, Work>> steps = new TreeMap<>();
         for (SiteId site : forgetful) {
-            List<Work> stages = keeping.stagesFor(fragmentsFor(site));
+            List<Work> stages = keeping.stagesFor(fragmentsFor(site), rebuilt.getOrDefault(site, Set.of()));
             for (int i = 0; i < stages.size(); i++) {
                 steps.computeIfAbsent(i, _ -> new HashMap<>()).put(site, stages.get(i));
             }
@@ -144,8 +149,9 @@ final class RoundTrip {
         List<RangeCheck> checks = questions.values().stream()
                 .flatMap(question -> question.checks().stream())
                 .toList();
-        return new Work(
-                checks.isEmpty() ? fragments.stream().map(form).toList() : fragments, keeping.retained(), checks);
+        Set<Lineage> retained = new HashSet<>(keeping.retained());
+        rebuilt.values().forEach(retained::addAll);
+        return new Work(checks.isEmpty() ? fragments.stream().map(form).toList() : fragments, retained, checks);
     }
 
     /** Returns the sites that no longer hold a value that they were asked to recall. */

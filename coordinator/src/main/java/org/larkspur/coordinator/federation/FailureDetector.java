@@ -3,6 +3,8 @@ package org.larkspur.coordinator.federation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.larkspur.protocol.link.AwakeClock;
 
 /** How long one site has been silent, which alone decides whether it is unreachable. */
@@ -28,6 +30,8 @@ final class FailureDetector {
     private volatile long since;
     private volatile boolean everHeard;
     private boolean heartbeatsAreQueued;
+    /** When the silence began, given the age of the last leader's record. Empty once the site has been heard since. */
+    private Optional<ToLongFunction<Duration>> inherited = Optional.empty();
 
     FailureDetector(AwakeClock clock) {
         this.clock = clock;
@@ -37,6 +41,7 @@ final class FailureDetector {
     synchronized void heard() {
         since = clock.nanos();
         everHeard = true;
+        inherited = Optional.empty();
         heartbeatsAreQueued = false;
     }
 
@@ -71,10 +76,24 @@ final class FailureDetector {
      * @param listened for how long this coordinator has been hearing one site or another
      */
     synchronized void inherit(Duration recorded, Duration ago, Duration listened) {
+        long now = clock.nanos();
+        Duration own = length();
+        boolean heardHere = everHeard;
+        inherited = Optional.of(age ->
+                now - silenceAtTakeOver(recorded, age, listened, own, heardHere).toNanos());
+        redate(ago);
+    }
+
+    /** Corrects the age that the last leader's record had when this one took over. */
+    synchronized void redate(Duration ago) {
+        inherited.ifPresent(beginning -> since = beginning.applyAsLong(ago));
+    }
+
+    private static Duration silenceAtTakeOver(
+            Duration recorded, Duration ago, Duration listened, Duration own, boolean heardHere) {
         Duration presumed = recorded.compareTo(LATE) < 0 ? Duration.ZERO : CHANGE_OF_LEADER;
         Duration theirs = recorded.plus(Collections.min(List.of(ago, Collections.max(List.of(listened, presumed)))));
-        Duration mine = everHeard ? length() : recorded.compareTo(LATE) < 0 ? length().plus(recorded) : theirs;
-        Duration silence = Collections.min(List.of(mine, theirs, UNREACHABLE.minus(NEW_LEADERS_PATIENCE)));
-        since = clock.nanos() - silence.toNanos();
+        Duration mine = heardHere ? own : recorded.compareTo(LATE) < 0 ? own.plus(recorded) : theirs;
+        return Collections.min(List.of(mine, theirs, UNREACHABLE.minus(NEW_LEADERS_PATIENCE)));
     }
 }

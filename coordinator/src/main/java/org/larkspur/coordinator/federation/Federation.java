@@ -2,6 +2,8 @@ package org.larkspur.coordinator.federation;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
@@ -32,10 +34,15 @@ public interface Federation extends AutoCloseable {
         return 0;
     }
 
+    /** The kept values that the sites had from an earlier leader. Empty once a step has been sent, which may free them. */
+    default Map<SiteId, Set<Lineage>> inheritedValues() {
+        return Map.of();
+    }
+
     /** Lets go of the last round trip, which may be unfinished, for an attempt that is suspended. */
     default void dropLastAnswers() {}
 
-    /** @throws LarkspurException if a pinned site counts as unreachable. No site is asked */
+    /** @throws LarkspurException if a site that the attempt is known to need counts as unreachable. No site is asked */
     default void requireSites() {}
 
     /** Frees the attempt's pins and intermediates, without waiting for any site. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Refusal;
@@ -115,7 +116,12 @@ final class Inbound implements Link.Listener {
                     .or(() -> older.find(version).map(SoftReference::get));
         }
         return pinned.filter(known -> known.version().equals(version))
-                .map(known -> new SiteReply.Opened(known, reply.getOpened().getNextStep()))
+                .map(known -> new SiteReply.Opened(
+                        known,
+                        reply.getOpened().getNextStep(),
+                        reply.getOpened().getHeldList().stream()
+                                .map(Identifiers::decode)
+                                .collect(Collectors.toSet())))
                 .orElseThrow(() -> new IllegalArgumentException("a pin of a version that was not announced"));
     }
 

@@ -6,7 +6,9 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
@@ -87,6 +89,11 @@ final class JoinedSites implements Federation {
     @Override
     public long sessionsOf(SiteId site) {
         return pinned.sessionsOf(site);
+    }
+
+    @Override
+    public Map<SiteId, Set<Lineage>> inheritedValues() {
+        return pinned.inheritedValues();
     }
 
     @Override

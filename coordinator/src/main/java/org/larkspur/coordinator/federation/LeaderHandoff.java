@@ -19,6 +19,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.PublicationState;
+import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,15 +62,21 @@ final class LeaderHandoff {
     private final SiteRegister register;
     private final Collection<Member> members;
     private final Scheduler scheduler;
+    private final AwakeClock clock;
     private final Map<SiteId, Recorded> recorded = new HashMap<>();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long rollIsDue;
+    private long tookOverAt;
+    /** The last leader's, for as long as only wall clocks have told its age. */
+    private Optional<Wire.Roll> undatedRoll = Optional.empty();
+
     private volatile Map<SiteId, Anchor> formerAnchors = Map.of();
     private volatile boolean founded;
     private boolean foundingRecorded;
     private byte[] lastLoss = new byte[0];
 
-    LeaderHandoff(SiteRegister register, Collection<Member> members, Scheduler scheduler) {
+    LeaderHandoff(SiteRegister register, Collection<Member> members, Scheduler scheduler, AwakeClock clock) {
+        this.clock = clock;
         this.register = register;
         this.members = members;
         this.scheduler = scheduler;
@@ -104,6 +111,8 @@ final class LeaderHandoff {
                         known -> member.silence().inherit(Duration.ofMillis(known.getSilenceMillis()), ago, listened));
             }
         }
+        tookOverAt = clock.nanos();
+        undatedRoll = Optional.of(roll).filter(Wire.Roll::hasWrittenAt);
         formerAnchors = anchorsOfUnlistedSites(roll);
         foundingRecorded = Arrays.equals(lastLoss, entries.get(FOUNDED));
         // Older releases left no mark, but their roll lists the sites that they had.
@@ -114,6 +123,24 @@ final class LeaderHandoff {
                                 .allMatch(site -> entries.containsKey(ANNOUNCEMENT + site)));
         writing = CompletableFuture.completedFuture(null);
         rollIsDue = scheduler.nanos();
+    }
+
+    /** Takes the age of the last leader's roll from a site that was still hearing that leader, since a wall clock may be wrong. */
+    synchronized void dateTheRoll() {
+        undatedRoll.flatMap(this::ageToldByASite).ifPresent(age -> {
+            Duration atTakeOver = Duration.ofNanos(Math.max(0, age.toNanos() - (clock.nanos() - tookOverAt)));
+            members.forEach(member -> member.silence().redate(atTakeOver));
+            undatedRoll = Optional.empty();
+        });
+    }
+
+    private Optional<Duration> ageToldByASite(Wire.Roll roll) {
+        return members.stream()
+                .filter(member -> roll.containsSites(member.site().name())
+                        && roll.getSitesOrThrow(member.site().name()).getSilenceMillis()
+                                < FailureDetector.LATE.toMillis())
+                .flatMap(member -> member.timeSince(roll.getWrittenAt()).stream())
+                .findFirst();
     }
 
     /** Of the sites that are not listed now. Their logs may yet be audited, and they may be listed again. */
@@ -127,7 +154,7 @@ final class LeaderHandoff {
     }
 
     /** Writes what has changed, unless the last writes are still under way. */
-    synchronized void keepCurrent() {
+    synchronized void keepCurrent(long term) {
         if (!writing.isDone()) {
             return;
         }
@@ -152,7 +179,7 @@ final class LeaderHandoff {
         }
         if (scheduler.nanos() - rollIsDue >= 0) {
             rollIsDue = scheduler.nanos() + ROLL_PERIOD.toNanos();
-            puts.add(register.put(ROLL, roll().toByteArray()));
+            puts.add(register.put(ROLL, roll(term).toByteArray()));
         }
         writing = CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new));
     }
@@ -176,9 +203,10 @@ final class LeaderHandoff {
         return Map.copyOf(anchors);
     }
 
-    private Wire.Roll roll() {
-        Wire.Roll.Builder roll =
-                Wire.Roll.newBuilder().setEpochMillis(scheduler.now().toEpochMilli());
+    private Wire.Roll roll(long term) {
+        Wire.Roll.Builder roll = Wire.Roll.newBuilder()
+                .setEpochMillis(scheduler.now().toEpochMilli())
+                .setWrittenAt(Wire.LeaderTime.newBuilder().setTerm(term).setNanos(clock.nanos()));
         for (Member member : members) {
             Wire.Roll.Entry.Builder entry = Wire.Roll.Entry.newBuilder()
                     .setSilenceMillis(member.silence().length().toMillis());

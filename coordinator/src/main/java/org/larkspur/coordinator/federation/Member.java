@@ -35,6 +35,9 @@ final class Member {
     /** How long a job waits to hear that a site which it does not seem to need has not just published for it. */
     private static final Duration INQUIRY = Duration.ofSeconds(2);
 
+    /** What must be added to this coordinator's clock to get that of an earlier leader, as the site has kept it. */
+    private record ClockOffset(long term, long nanos) {}
+
     private record Inquiry(long askedAt, CompletableFuture<Void> settled) {}
 
     private final SiteId site;
@@ -55,6 +58,7 @@ final class Member {
     private volatile long termOffset;
     private long lastTermFollowed;
     private long foreignFence;
+    private Optional<ClockOffset> lastLeader = Optional.empty();
     private Optional<SiteReport> report = Optional.empty();
     private Optional<Announcement> heard = Optional.empty();
 
@@ -242,6 +246,10 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
+        if (heartbeat.hasLastLeader()) {
+            Wire.LeaderTime told = heartbeat.getLastLeader();
+            lastLeader = Optional.of(new ClockOffset(told.getTerm(), told.getNanos() - clock.nanos()));
+        }
         if (heartbeat.hasLedger()) {
             report = Optional.of(new SiteReport(heartbeat.getFence(), LedgerProgress.decode(heartbeat.getLedger())));
         }
@@ -253,6 +261,13 @@ final class Member {
             silence.heard();
         }
         settle(inquiry -> inquiry.askedAt() <= heartbeat.getEcho());
+    }
+
+    /** How long ago an earlier leader's clock read that. Empty unless the site has kept that clock. */
+    synchronized Optional<Duration> timeSince(Wire.LeaderTime then) {
+        return lastLeader
+                .filter(offset -> offset.term() == termHere(then.getTerm()))
+                .map(offset -> Duration.ofNanos(clock.nanos() + offset.nanos() - then.getNanos()));
     }
 
     /** What this site is told in place of a leader's term. {@link TermOffsets} says why. */
@@ -319,8 +334,13 @@ final class Member {
      * @return the bytes sent
      */
     synchronized int send(Function<DictionaryMirror, ByteString> message) {
-        return session.map(mirror -> send(links.get(LinkKind.MAIN), message.apply(mirror)))
-                .orElse(0);
+        try {
+            return session.map(mirror -> send(links.get(LinkKind.MAIN), message.apply(mirror)))
+                    .orElse(0);
+        } catch (RuntimeException | Error e) {
+            session.ifPresent(DictionaryMirror::distrust);
+            throw e;
+        }
     }
 
     synchronized boolean isResponsive() {

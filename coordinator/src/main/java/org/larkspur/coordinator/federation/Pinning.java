@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
@@ -25,6 +26,7 @@ final class Pinning {
     private final Submission submission;
     private final Set<DatasetName> datasets;
     private final Wire.Open request;
+    private final Map<SiteId, Set<Lineage>> valuesHeld = new TreeMap<>();
     private long stepsSeen;
 
     Pinning(Hub hub, RoundTrips trips, Submission submission, Set<DatasetName> datasets) {
@@ -84,6 +86,11 @@ final class Pinning {
         return pinned;
     }
 
+    /** What each site said that it keeps for the attempt. */
+    Map<SiteId, Set<Lineage>> valuesHeld() {
+        return valuesHeld;
+    }
+
     /** The same sites at the same versions, whoever holds the datasets by now. */
     private SortedMap<SiteId, Announcement> pinAgain(Map<SiteId, DataVersion> versions) throws InterruptedException {
         for (SiteId site : versions.keySet()) {
@@ -118,7 +125,8 @@ final class Pinning {
                     .outcomes()
                     .forEach((site, outcome) -> {
                         switch (outcome) {
-                            case SiteReply.Opened(Announcement announcement, long nextStep) -> {
+                            case SiteReply.Opened(Announcement announcement, long nextStep, Set<Lineage> held) -> {
+                                valuesHeld.put(site, held);
                                 pinned.put(site, announcement);
                                 trips.pinned(site, announcement.version());
                                 stepsSeen = Math.max(stepsSeen, nextStep);

@@ -13,7 +13,8 @@ final class RoundTripFailures {
         return new LarkspurException(
                 ErrorCode.SITE_UNREACHABLE,
                 site + " has been unreachable for more than 120 seconds",
-                "Submit the job again when the site is back. " + Submission.howToLeaveOut(site.name()));
+                "Submit the job again when the site is back. It may be down, cut off, or have a revoked or expired certificate. "
+                        + Submission.howToLeaveOut(site.name()));
     }
 
     static LarkspurException keepsBreaking(SiteId site) {

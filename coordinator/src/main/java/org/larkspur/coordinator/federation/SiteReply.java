@@ -3,6 +3,8 @@ package org.larkspur.coordinator.federation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
@@ -16,7 +18,7 @@ record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
     sealed interface Outcome {}
 
     /** @param nextStep one more than the last step of the attempt that the site remembers */
-    record Opened(Announcement pinned, long nextStep) implements Outcome {}
+    record Opened(Announcement pinned, long nextStep, Set<Lineage> held) implements Outcome {}
 
     /** @param reused the sides of the masked products that the site confirmed */
     record Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> reused) implements Outcome {}

@@ -25,6 +25,7 @@ import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,7 @@ final class Dispatcher {
             Ledger ledger,
             Engine engine,
             JobLimits limits,
+            HeapSuspects suspects,
             Function<AttemptId, Optional<String>> waitReasons,
             ThreadFactory threads) {
         JobDocuments documents = new JobDocuments(ledger);
@@ -80,11 +82,18 @@ final class Dispatcher {
         JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
         Checkpointer checkpointer = new Checkpointer(leaderTerm);
         context = new Attempt.Context(
-                leaderTerm, documents, engine, limits, memory, checkpointer, new Priorities(ledger, leaderTerm));
+                leaderTerm,
+                documents,
+                engine,
+                limits,
+                memory,
+                checkpointer,
+                new Priorities(ledger, leaderTerm),
+                suspects);
         checkpointing = Scheduler.system().every(Checkpointer.PERIOD, checkpointer::storeWhatIsDue);
         this.limits = limits;
-        queue = new FairQueue(limits, context.priorities()::of);
-        outages = new OutageWatch(documents, engine);
+        queue = new FairQueue(limits, context.priorities()::of, System::nanoTime);
+        outages = new OutageWatch(documents, engine, System::nanoTime);
         deadlines.setRemoveOnCancelPolicy(true);
         long rest = BETWEEN_TRIES_TO_START.toMillis();
         var _ = deadlines.scheduleWithFixedDelay(this::reconsider, rest, rest, TimeUnit.MILLISECONDS);
@@ -200,11 +209,22 @@ final class Dispatcher {
     }
 
     private void reconsider() {
+        try {
+            rearrange();
+        } catch (Error e) { // The executor would swallow it, and never call again.
+            FatalErrors.cannotGoOn(e);
+        }
+    }
+
+    private void rearrange() {
         Map<JobId, Availability> surveyed =
                 outages.survey(jobsIfAnyWaits(), id -> attempt(id).flatMap(Attempt::knownDatasets));
         outages.failuresOf(neverStarted(surveyed.keySet())).forEach(this::failTogether);
         synchronized (this) {
             queue.note(surveyed);
+            tracked.keySet()
+                    .forEach(id -> attempt(id)
+                            .ifPresent(attempt -> attempt.noteSiteLost(surveyed.get(id) == Availability.UNREACHABLE)));
             queue.inTheWay().forEach(id -> attempt(id).ifPresent(Attempt::suspend));
             if (runningWith(surveyed, Availability.AVAILABLE).anyMatch(Attempt::waitsForMemory)) {
                 runningWith(surveyed, Availability.DELAYED)

@@ -1,6 +1,8 @@
 package org.larkspur.coordinator.jobs;
 
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.Stream;
@@ -17,7 +20,8 @@ import org.larkspur.coordinator.federation.Availability;
 
 /**
  * Decides which job runs next: one of the highest priority, and of those the oldest of the analyst who has the fewest running.
- * Every tenth place is given without regard to priority, so that no job waits for ever. A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. Not
+ * So that no job waits for ever, one that has waited ten minutes takes every tenth place, whatever its priority.
+ * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. Not
  * thread-safe.
  */
 final class FairQueue {
@@ -25,6 +29,7 @@ final class FairQueue {
     private static final int MOST_JOBS_TO_A_PLACE = 2;
 
     private static final int PLACES_IN_A_ROUND = 10;
+    static final Duration LONG_WAIT = Duration.ofMinutes(10);
 
     private record Candidate(AnalystId analyst, JobId job, int priority, int running) {}
 
@@ -38,18 +43,22 @@ final class FairQueue {
     /** The analyst who was served last comes last, which settles ties. */
     private final LinkedHashMap<AnalystId, Share> shares = new LinkedHashMap<>();
 
+    private final Map<JobId, Long> addedAt = new HashMap<>();
+    private final LongSupplier nanos;
     private Map<JobId, Availability> availability = Map.of();
     private int running;
     private int waiting;
     private long placesGiven;
 
-    FairQueue(JobLimits limits, ToIntBiFunction<AnalystId, JobId> priorities) {
+    FairQueue(JobLimits limits, ToIntBiFunction<AnalystId, JobId> priorities, LongSupplier nanos) {
+        this.nanos = nanos;
         this.priorities = priorities;
         this.limits = limits;
     }
 
     void add(AnalystId analyst, JobId job) {
         shares.computeIfAbsent(analyst, _ -> new Share()).waiting.add(job);
+        addedAt.put(job, nanos.getAsLong());
         waiting++;
     }
 
@@ -122,10 +131,18 @@ final class FairQueue {
     }
 
     private Stream<Candidate> candidates(AnalystId analyst, Share share) {
-        boolean byPriority = (placesGiven + 1) % PLACES_IN_A_ROUND != 0;
+
         return share.waiting.stream()
                 .map(job -> new Candidate(
-                        analyst, job, byPriority ? priorities.applyAsInt(analyst, job) : 0, share.running.size()));
+                        analyst,
+                        job,
+                        isOwedThisPlace(job) ? Integer.MAX_VALUE : priorities.applyAsInt(analyst, job),
+                        share.running.size()));
+    }
+
+    private boolean isOwedThisPlace(JobId job) {
+        return (placesGiven + 1) % PLACES_IN_A_ROUND == 0
+                && nanos.getAsLong() - addedAt.get(job) >= LONG_WAIT.toNanos();
     }
 
     /** For a job that could not start after all, or has given up its place. It keeps its turn. */
@@ -143,6 +160,7 @@ final class FairQueue {
         if (share == null) {
             return;
         }
+        addedAt.remove(job);
         waiting -= share.waiting.remove(job) ? 1 : 0;
         running -= share.running.remove(job) ? 1 : 0;
         if (unfinished(analyst) == 0) {

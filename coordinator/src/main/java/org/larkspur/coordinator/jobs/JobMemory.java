@@ -105,6 +105,8 @@ final class JobMemory {
 
         /** Whether it ranks above every priority, until it has had a turn. */
         private boolean promoted;
+        /** See {@link HeapSuspects}. Whatever it holds counts for half of the limit, so two suspects never run together. */
+        private volatile boolean suspect;
 
         private Account(Share share, IntSupplier priorityNow) {
             this.share = share;
@@ -118,6 +120,9 @@ final class JobMemory {
          * @param whileWaiting is run now and then during a wait for room, and may throw to end it
          */
         <T> T run(Work<T> work, Pause pause, Runnable whileWaiting) throws InterruptedException {
+            if (suspect) {
+                awaitRoom(this, whileWaiting);
+            }
             while (true) {
                 try {
                     return ScopedValue.where(MemoryAccount.OF_JOB, this).call(work::run);
@@ -153,6 +158,21 @@ final class JobMemory {
             }
         }
 
+        void setSuspect(boolean now) {
+            if (suspect != now) {
+                synchronized (JobMemory.this) {
+                    suspect = now;
+                    needed = Math.max(needed, 1);
+                    count(this, held, reserved);
+                }
+            }
+        }
+
+        void suspendAsSuspect() {
+            setSuspect(true);
+            suspended = true;
+        }
+
         long held() {
             return held;
         }
@@ -163,10 +183,15 @@ final class JobMemory {
             }
         }
 
+        /** Frees the heap of a run that has ended, but lets no other job in yet. */
+        void dropParts() {
+            parts.clear();
+        }
+
         /** Gives back all that the job holds, and lets go of the parts themselves. The account can be used again. */
         @Override
         public void close() {
-            parts.clear();
+            dropParts();
             synchronized (JobMemory.this) {
                 waiting.remove(this);
                 admitted.drainPermits();
@@ -192,7 +217,7 @@ final class JobMemory {
     /** @return false if there is no room. The reservation then at least doubles, so that happens to a job only a few times */
     private synchronized boolean change(Account account, long held) {
         account.needed = Math.max(account.needed, held);
-        long more = countedFor(held) - account.counted;
+        long more = countedFor(account, held) - account.counted;
         if (more > 0 && used + more > roomToGrow(account, held)) {
             account.needed = Math.max(account.needed, 2 * account.reserved);
             account.suspended = true;
@@ -218,12 +243,12 @@ final class JobMemory {
         return limit / 4 * 3;
     }
 
-    private long countedFor(long bytes) {
-        return Math.min(bytes, limit / 2);
+    private long countedFor(Account account, long bytes) {
+        return account.suspect && bytes > 0 ? limit / 2 : Math.min(bytes, limit / 2);
     }
 
     private void count(Account account, long held, long reserved) {
-        long more = countedFor(Math.max(held, reserved)) - account.counted;
+        long more = countedFor(account, Math.max(held, reserved)) - account.counted;
         account.held = held;
         account.reserved = reserved;
         account.counted += more;
@@ -298,7 +323,7 @@ final class JobMemory {
                 .thenComparingLong(job -> job.share.lastServed));
         long leastInVain = Long.MAX_VALUE;
         for (Account job : inTurn) {
-            long lacking = used + countedFor(job.needed) - roomToBegin();
+            long lacking = used + countedFor(job, job.needed) - roomToBegin();
             if (lacking <= 0) {
                 return job;
             }
@@ -340,7 +365,7 @@ final class JobMemory {
             return holder.priority < job.priority && (!job.promoted || timeLeft(holder) <= 0);
         }
         // An analyst who holds nothing gets room for one job of any size, if the others can each keep a job.
-        long leastLeft = job.share.counted == 0 ? 1 : job.share.counted + countedFor(job.needed);
+        long leastLeft = job.share.counted == 0 ? 1 : job.share.counted + countedFor(job, job.needed);
         return ofItsAnalyst - holder.counted >= leastLeft || (takesTurnsWith(holder, job) && timeLeft(holder) <= 0);
     }
 

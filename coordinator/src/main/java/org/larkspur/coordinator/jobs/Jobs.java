@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -44,17 +45,24 @@ public final class Jobs implements Leadership, AutoCloseable {
     private final Function<AttemptId, Optional<String>> waitReasons;
     private final JobDocuments documents;
     private final Explainer explainer;
+    private final HeapSuspects suspects;
     private final ThreadFactory threads;
     private final SubmissionsInFlight inFlight = new SubmissionsInFlight();
     private volatile Dispatcher dispatcher;
 
     /** @param waitReasons says what a running attempt is waiting for, if anything */
-    public Jobs(Ledger ledger, Engine engine, JobLimits limits, Function<AttemptId, Optional<String>> waitReasons) {
-        this(ledger, engine, limits, waitReasons, Attempt.DEEP_THREADS);
+    public Jobs(
+            Ledger ledger,
+            Path markFolder,
+            Engine engine,
+            JobLimits limits,
+            Function<AttemptId, Optional<String>> waitReasons) {
+        this(ledger, markFolder, engine, limits, waitReasons, Attempt.DEEP_THREADS);
     }
 
     Jobs(
             Ledger ledger,
+            Path markFolder,
             Engine engine,
             JobLimits limits,
             Function<AttemptId, Optional<String>> waitReasons,
@@ -66,12 +74,13 @@ public final class Jobs implements Leadership, AutoCloseable {
         this.waitReasons = waitReasons;
         documents = new JobDocuments(ledger);
         explainer = new Explainer(engine);
+        suspects = new HeapSuspects(markFolder);
     }
 
     @Override
     public void lead(LeaderTerm leaderTerm) {
         AttemptSeries.beginAfterALoss(ledger, leaderTerm);
-        Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, waitReasons, threads);
+        Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, suspects, waitReasons, threads);
         try {
             next.enqueue(ledger.unfinished());
         } finally {
@@ -94,7 +103,7 @@ public final class Jobs implements Leadership, AutoCloseable {
      * @param requestId may be null; if the analyst has used it before, that job is returned and nothing else is done
      * @throws LarkspurException if the script is refused
      * @throws Overloaded if there is no room for it
-     * @throws RequestIdReused if that earlier job has another script, or other arguments or sites
+     * @throws RequestIdReused if that earlier job has another script, or other arguments, sites or options
      */
     public JobId submit(JobRequest request, String requestId) throws IOException, InterruptedException {
         return inFlight.submit(request, requestId, () -> accept(request, requestId));
@@ -211,6 +220,11 @@ public final class Jobs implements Leadership, AutoCloseable {
         return new JobControl(ledger, leading);
     }
 
+    /** Call it if the process is about to exit of this failure. */
+    public void dying(Throwable cause) {
+        suspects.died(cause);
+    }
+
     public JobLoad load() {
         return Optional.ofNullable(dispatcher).map(Dispatcher::load).orElse(JobLoad.NONE);
     }
@@ -221,13 +235,17 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     private JobId repeated(Job earlier, JobRequest request) throws IOException {
-        Submission first = documents.request(earlier.id()).submission();
+        JobRequest accepted = documents.request(earlier.id());
+        Submission first = accepted.submission();
         String script = request.submission().script();
         if (Procedures.isEditionOf(first.script(), script)) {
             first = new Submission(first.analyst(), script, first.args(), first.sites(), first.repeats());
         }
         if (!first.equals(request.submission())) {
             throw new RequestIdReused(earlier.id(), difference(first, request.submission()));
+        }
+        if (!accepted.options().equals(request.options())) {
+            throw new RequestIdReused(earlier.id(), "another tolerance or forced plan");
         }
         return earlier.id();
     }

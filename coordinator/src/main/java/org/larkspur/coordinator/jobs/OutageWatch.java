@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
@@ -25,6 +27,10 @@ import org.slf4j.LoggerFactory;
 final class OutageWatch {
     private static final Logger LOG = LoggerFactory.getLogger(OutageWatch.class);
 
+    /** A script that computes a name must be rehearsed. Thousands of them must not hold up the jobs whose needs are known. */
+    private static final Duration MOST_TIME_FOR_SCRIPTS = Duration.ofSeconds(2);
+
+    private final LongSupplier nanos;
     private final JobDocuments documents;
     private final Engine engine;
     private final Map<JobId, Need> needs = new HashMap<>();
@@ -35,12 +41,13 @@ final class OutageWatch {
         }
     }
 
-    OutageWatch(JobDocuments documents, Engine engine) {
+    OutageWatch(JobDocuments documents, Engine engine, LongSupplier nanos) {
+        this.nanos = nanos;
         this.documents = documents;
         this.engine = engine;
     }
 
-    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held.
+    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held. It may leave some jobs for the next call.
      * @param known the datasets of a job's attempt, which may be more than its script was expected to read */
     Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Set<DatasetName>>> known) {
         Map<JobId, Availability> found = new HashMap<>();
@@ -50,12 +57,16 @@ final class OutageWatch {
         }
         needs.keySet().retainAll(jobs);
         Map<Need, Availability> asked = new HashMap<>();
+        long began = nanos.getAsLong();
         for (JobId job : jobs) {
             if (Thread.currentThread().isInterrupted()) {
                 break;
             }
             try {
                 if (!needs.containsKey(job)) {
+                    if (nanos.getAsLong() - began >= MOST_TIME_FOR_SCRIPTS.toNanos()) {
+                        continue;
+                    }
                     Submission submission = documents.request(job).submission();
                     needs.put(
                             job,

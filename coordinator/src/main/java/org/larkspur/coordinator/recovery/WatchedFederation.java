@@ -2,6 +2,8 @@ package org.larkspur.coordinator.recovery;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Work;
@@ -42,6 +44,11 @@ record WatchedFederation(Federation sites, RecoveryLog log, AttemptTimer timer, 
     @Override
     public long sessionsOf(SiteId site) {
         return sites.sessionsOf(site);
+    }
+
+    @Override
+    public Map<SiteId, Set<Lineage>> inheritedValues() {
+        return sites.inheritedValues();
     }
 
     @Override

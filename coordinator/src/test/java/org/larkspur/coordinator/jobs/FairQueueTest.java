@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AnalystId;
@@ -20,8 +21,11 @@ import org.larkspur.coordinator.federation.Availability;
 /** Three jobs may run, and two of one analyst. A job's name is its analyst's and a digit. */
 class FairQueueTest {
     private final Map<String, Integer> priorities = new HashMap<>();
+    private final AtomicLong nanos = new AtomicLong();
     private final FairQueue queue = new FairQueue(
-            new JobLimits(3, 2, 100, 100, 9, Duration.ofDays(1)), (_, job) -> priorities.getOrDefault(job.name(), 0));
+            new JobLimits(3, 2, 100, 100, 9, Duration.ofDays(1)),
+            (_, job) -> priorities.getOrDefault(job.name(), 0),
+            nanos::get);
     private final Map<JobId, Availability> sites = new HashMap<>();
 
     @Test
@@ -90,18 +94,29 @@ class FairQueueTest {
     }
 
     @Test
-    void aStreamOfUrgentJobsLeavesEveryTenthPlaceToTheOthers() {
+    void aStreamOfUrgentJobsLeavesEveryTenthPlaceToThoseThatHaveWaitedLong() {
+        assertThat(startedBesideUrgentJobsAfter(FairQueue.LONG_WAIT)).containsSubsequence("bobf", "cy1", "bobg");
+    }
+
+    @Test
+    void untilThenALowerPriorityTakesNoPlace() {
+        assertThat(startedBesideUrgentJobsAfter(FairQueue.LONG_WAIT.minusSeconds(1)))
+                .doesNotContain("cy1");
+    }
+
+    private List<String> startedBesideUrgentJobsAfter(Duration wait) {
         submit(AVAILABLE, "ada1", "ada2", "bob1");
         priorities.put("cy1", -9);
         submit(AVAILABLE, "cy1");
 
+        nanos.addAndGet(wait.toNanos());
         List<String> started = new ArrayList<>(List.of("bob1"));
         for (char next = 'a'; next <= 'j'; next++) {
             submit(AVAILABLE, "bob" + next);
             started.addAll(end(started.getLast()));
         }
 
-        assertThat(started).containsSubsequence("bobf", "cy1", "bobg");
+        return started;
     }
 
     private List<String> submit(Availability availability, String... jobs) {

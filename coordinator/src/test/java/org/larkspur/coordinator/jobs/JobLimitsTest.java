@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -264,6 +267,56 @@ class JobLimitsTest {
 
             assertThat(job.get("error").toString()).contains("LIMIT_EXCEEDED", "ran out of memory");
             assertThat(cluster.engine.started).hasSize(1);
+        }
+    }
+
+    @Test
+    void amongOthersOnlyTheJobThatKeepsFillingTheHeapFails() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String bystander = ada.submit("{'script': 'loop'}");
+            await().until(() -> cluster.engine.started.size() == 1);
+
+            JsonNode victim = ada.awaitEnd(ada.submit("{'script': 'gorge', 'args': {'times': 1}}"));
+            String culprit = ada.submit("{'script': 'gorge'}");
+            await().until(() -> ada.job(culprit).get("attempt").asInt() > 1
+                    || ada.job(culprit).hasNonNull("error"));
+            cluster.engine.release.countDown();
+
+            assertThat(victim.get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(ada.awaitEnd(culprit).get("error").toString()).contains("LIMIT_EXCEEDED", "ran out of memory");
+            assertThat(ada.job(culprit).get("attempt").asInt()).isLessThanOrEqualTo(4);
+            assertThat(ada.awaitEnd(bystander).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    @Test
+    void aRequestIdDoesNotReturnAJobThatWasHeldToALooserTolerance() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            ada.submit("{'script': 'draw', 'request_id': 'r', 'tolerance': 0.001}");
+
+            assertThat(ada.post("/v1/jobs", "{'script': 'draw', 'request_id': 'r'}")
+                            .status())
+                    .isEqualTo(409);
+        }
+    }
+
+    @Test
+    void slowScriptsAreSurveyedAFewAtATime() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            Set<JobId> jobs =
+                    Set.of(new JobId(ada.submit(HOLD)), new JobId(ada.submit(HOLD)), new JobId(ada.submit(HOLD)));
+            cluster.engine.remote = Availability.DELAYED;
+            AtomicLong nanos = new AtomicLong();
+            OutageWatch watch = new OutageWatch(
+                    cluster.leader().jobs.documents(), cluster.engine, () -> nanos.addAndGet(1_000_000_000));
+
+            assertThat(Stream.generate(() ->
+                                    watch.survey(jobs, _ -> Optional.empty()).size())
+                            .limit(3))
+                    .containsExactly(1, 2, 3);
         }
     }
 

@@ -47,8 +47,8 @@ class NoThreadTest {
                 Map.of(),
                 Retention.STANDARD);
         try (Ledger ledger = new Ledger(config);
-                Jobs jobs =
-                        new Jobs(ledger, new ScriptedEngine(), JobLimits.STANDARD, _ -> Optional.empty(), threads)) {
+                Jobs jobs = new Jobs(
+                        ledger, folder, new ScriptedEngine(), JobLimits.STANDARD, _ -> Optional.empty(), threads)) {
             ledger.start(jobs);
             await().atMost(Coordinators.PATIENCE).until(() -> ledger.status().role() == ReplicaStatus.Role.LEADER);
             JobId cancelled = jobs.submit(DRAW, null);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -45,6 +46,10 @@ final class Checkpoints {
         origins.put(value, origin);
     }
 
+    Stream<Lineage> names() {
+        return checkpoints.keySet().stream().map(RowExpr::lineage);
+    }
+
     /** After each round trip. The values that are held now end a stage, if enough has been sent since the last. */
     void settle(Set<RowExpr> held) {
         origins.keySet().retainAll(held);
@@ -59,14 +64,15 @@ final class Checkpoints {
      * The steps that give a site the checkpoints at which these fragments' recipes end. Usually there are none.
      *
      * @param retained what the site must not let go of meanwhile
+     * @param rebuilt the checkpoints that it has already
      */
-    List<Work> stagesFor(List<Fragment> fragments, Set<Lineage> retained) {
+    List<Work> stagesFor(List<Fragment> fragments, Set<Lineage> retained, Set<Lineage> rebuilt) {
         Deque<Work> steps = new ArrayDeque<>();
         Set<RowExpr> wanted = reachedBy(fragments, stages);
         for (int stage = stages - 1; stage >= 0; stage--) {
             int own = stage;
             Set<RowExpr> made = wanted.stream()
-                    .filter(value -> checkpoints.get(value).stage == own)
+                    .filter(value -> checkpoints.get(value).stage == own && !rebuilt.contains(value.lineage()))
                     .collect(Collectors.toSet());
             List<Fragment> asked = made.stream()
                     .map(value -> checkpoints.get(value).origin)

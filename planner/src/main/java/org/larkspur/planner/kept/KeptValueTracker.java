@@ -90,15 +90,30 @@ public final class KeptValueTracker {
                 fragment.cohort(), fragment.operands().stream().map(marked::of).toList());
     }
 
-    /** The steps that a site which has lost its values goes through before it is sent {@link #afterStages}. */
-    public List<Work> stagesFor(List<Fragment> fragments) {
+    /** Those of the values at which a stage of a rebuild ends. */
+    public Set<Lineage> checkpointsAmong(Set<Lineage> values) {
+        return checkpoints.values().stream()
+                .flatMap(Checkpoints::names)
+                .filter(values::contains)
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * The steps that a site which has lost its values goes through before it is sent {@link #afterStages}.
+     *
+     * @param rebuilt the checkpoints that it has already
+     */
+    public List<Work> stagesFor(List<Fragment> fragments, Set<Lineage> rebuilt) {
         List<Work> stages = new ArrayList<>();
         Set<Lineage> retained = retained();
         for (Map.Entry<Cohort, Checkpoints> cohort : checkpoints.entrySet()) {
             List<Fragment> own = fragments.stream()
                     .filter(fragment -> fragment.cohort().equals(cohort.getKey()) && !isShared(fragment))
                     .toList();
-            List<Work> some = cohort.getValue().stagesFor(own, retained);
+            Set<Lineage> kept = new HashSet<>(rebuilt);
+            cohort.getValue().names().forEach(kept::remove);
+            kept.addAll(retained);
+            List<Work> some = cohort.getValue().stagesFor(own, kept, rebuilt);
             stages.addAll(some);
             // Its last checkpoints must outlive the stages of other cohorts.
             retained = some.isEmpty() ? retained : some.getLast().retained();

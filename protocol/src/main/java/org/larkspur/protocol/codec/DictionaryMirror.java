@@ -13,6 +13,11 @@ public final class DictionaryMirror {
     private final Set<Long> known = new HashSet<>();
     private long weight;
 
+    /** For when a step may not have been sent after all. The next one empties the dictionary at both ends. */
+    public void distrust() {
+        weight = DictionaryEntry.DICTIONARY_WEIGHT + 1;
+    }
+
     void defineMissing(List<DictionaryEntry> dictionaryEntries, Wire.Step.Builder step) {
         define(dictionaryEntries, step);
         if (weight > DictionaryEntry.DICTIONARY_WEIGHT) {

@@ -70,8 +70,10 @@ public final class Gateway implements AutoCloseable {
                 evaluator,
                 new MissingLine(markFolder),
                 new ProvisionalStore(markFolder),
-                new LedgerWitness(markFolder));
+                new LedgerWitness(markFolder),
+                new LastLeaderClock(clock));
         ServedJobs served = new ServedJobs(markFolder);
+        served.catchUp(log.folder(), store.versions());
         this.attempts =
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.ledger()

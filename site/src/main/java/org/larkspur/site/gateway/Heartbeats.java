@@ -23,6 +23,7 @@ final class Heartbeats {
     private final BooleanSupplier linkIsStuck;
     private Optional<Wire.Beat> unanswered = Optional.empty();
     private Optional<Wire.Beat> last = Optional.empty();
+    private boolean greeted;
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
     /** @param linkIsStuck while it holds no heartbeat is sent, since the site cannot deliver its answers */
@@ -40,6 +41,7 @@ final class Heartbeats {
 
     synchronized void answer(Wire.Beat beat, long fence) {
         last = Optional.of(beat);
+        site.lastLeader().hear(beat);
         if (site.waitsForADisk() || linkIsStuck.getAsBoolean()) {
             if (beat.hasAnchor() || unanswered.isEmpty()) {
                 unanswered = Optional.of(beat);
@@ -64,6 +66,10 @@ final class Heartbeats {
                     .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()));
             if (beat.getTerm() == 0 && !beat.getNamesAll()) {
                 heartbeat.setLedger(site.ledger().progress().encode());
+            }
+            if (!greeted) {
+                greeted = true;
+                site.lastLeader().read().ifPresent(heartbeat::setLastLeader);
             }
             int copies = quiet ? SERIES : 1;
             outbox.postHeartbeats(OutgoingMessage.heartbeats(coordinator, heartbeat.build(), copies), copies);

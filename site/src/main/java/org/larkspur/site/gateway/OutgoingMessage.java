@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
@@ -67,8 +68,10 @@ final class OutgoingMessage {
             OpenedScript script,
             Optional<CatalogAnnouncement> unannounced,
             long nextStep,
+            Set<Lineage> held,
             LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
+        held.forEach(value -> opened.addHeld(Identifiers.encode(value)));
         unannounced.ifPresent(announcement -> opened.setPinned(
                 announcement.announced(head, PublicationState.UNSTATED).encode()));
         byte[] reply = bytesOf(

@@ -295,7 +295,14 @@ final class Session {
             news = Optional.of(pinned);
             older.add(pinned.version(), pinned.outline());
         }
-        outbox.post(OutgoingMessage.opened(coordinator, purpose, script, news, lease.nextStep(), site.logHead()));
+        outbox.post(OutgoingMessage.opened(
+                coordinator,
+                purpose,
+                script,
+                news,
+                lease.nextStep(),
+                site.valuesHeldFor(purpose.stamp().attempt()),
+                site.logHead()));
     }
 
     /** Listens to one link, and watches it in both directions. */

@@ -3,6 +3,9 @@ package org.larkspur.site.gateway;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.site.boundary.BoundaryLog;
@@ -33,6 +36,7 @@ final class SiteStatus {
     private final ProvisionalStore provisional;
 
     private final LedgerWitness ledger;
+    private final LastLeaderClock lastLeader;
     private volatile boolean rolledBack;
 
     SiteStatus(
@@ -41,7 +45,8 @@ final class SiteStatus {
             Evaluator evaluator,
             MissingLine missing,
             ProvisionalStore provisional,
-            LedgerWitness ledger)
+            LedgerWitness ledger,
+            LastLeaderClock lastLeader)
             throws IOException {
         this.store = store;
         this.log = log;
@@ -49,6 +54,7 @@ final class SiteStatus {
         this.missing = missing;
         this.provisional = provisional;
         this.ledger = ledger;
+        this.lastLeader = lastLeader;
         log.watchOrigin(provisional);
         missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
     }
@@ -79,8 +85,17 @@ final class SiteStatus {
         return ledger;
     }
 
+    LastLeaderClock lastLeader() {
+        return lastLeader;
+    }
+
     LogHead logHead() {
         return log.head();
+    }
+
+    /** The names of the values that an open attempt keeps, all of which a coordinator has given. */
+    Set<Lineage> valuesHeldFor(AttemptId attempt) {
+        return evaluator.keptBy(attempt).inventory().values();
     }
 
     ScanGauges gauges() {
