@@ -2,10 +2,12 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.larkspur.algebra.id.DatasetName;
 
 /**
@@ -72,43 +74,45 @@ record DatasetChange(
 
     /** A line for each column that is gone, or has lost its value in a further tenth of the rows, which a fit may then skip. */
     List<String> lostColumns() {
-        return columns((old, name) -> losesValues(old, name) || hasMoreGaps(old, name));
+        return columns(gaps -> losesValues(gaps) || hasMoreGaps(gaps));
     }
 
-    private List<String> columns(BiPredicate<SegmentedTable, String> wanted) {
-        return before.stream()
-                .flatMap(old -> old.schema().names().stream()
-                        .filter(name -> wanted.test(old, name))
-                        .map(name -> isGone(name)
-                                ? "column '%s' is gone".formatted(name)
-                                : String.format(
-                                        Locale.ROOT,
-                                        "column '%s' is missing or infinite in %,d rows, and was in %,d",
-                                        name,
-                                        gaps(after, name),
-                                        gaps(old, name))))
-                .toList();
-    }
+    /** The rows in which a column is missing or infinite. */
+    private record Gaps(long before, long after) {}
 
-    private boolean isGone(String column) {
-        return !after.schema().names().contains(column);
+    /** A line for each column that is gone, or whose gaps are wanted. */
+    private List<String> columns(Predicate<Gaps> wanted) {
+        Map<String, Long> remaining = gapsByColumn(after);
+        List<String> lines = new ArrayList<>();
+        before.map(DatasetChange::gapsByColumn).orElse(Map.of()).forEach((name, was) -> {
+            Long now = remaining.get(name);
+            if (now == null) {
+                lines.add("column '%s' is gone".formatted(name));
+            } else if (wanted.test(new Gaps(was, now))) {
+                lines.add(String.format(
+                        Locale.ROOT, "column '%s' is missing or infinite in %,d rows, and was in %,d", name, now, was));
+            }
+        });
+        return lines;
     }
 
     /** New rows with gaps take no value away. */
-    private boolean losesValues(SegmentedTable old, String column) {
-        if (isGone(column)) {
-            return true;
+    private boolean losesValues(Gaps gaps) {
+        long values = after.rows() - gaps.after();
+        return values < rowsBefore() - gaps.before() && (values == 0 || hasMoreGaps(gaps));
+    }
+
+    private boolean hasMoreGaps(Gaps gaps) {
+        return gaps.after() / (double) after.rows() > gaps.before() / (double) rowsBefore() + 0.1;
+    }
+
+    private static Map<String, Long> gapsByColumn(SegmentedTable table) {
+        List<String> names = table.schema().names();
+        Map<String, Long> gaps = new LinkedHashMap<>();
+        for (int column = 0; column < names.size(); column++) {
+            gaps.put(names.get(column), table.statistics(column).nonFinite());
         }
-        long values = after.rows() - gaps(after, column);
-        return values < old.rows() - gaps(old, column) && (values == 0 || hasMoreGaps(old, column));
-    }
-
-    private boolean hasMoreGaps(SegmentedTable old, String column) {
-        return gaps(after, column) / (double) after.rows() > gaps(old, column) / (double) old.rows() + 0.1;
-    }
-
-    private static long gaps(SegmentedTable table, String column) {
-        return table.statistics(table.schema().names().indexOf(column)).nonFinite();
+        return gaps;
     }
 
     private long rowsBefore() {
