@@ -862,3 +862,4 @@ One entry for each bug, under its id.
 | [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
+| [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |

@@ -12,8 +12,8 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Closes every accepted socket when it stops. Jetty misses those on their way to a selector, whose callers would wait for ever. */
 final class ClosingConnector extends ServerConnector {
-    /** A selector accepts instead. A stop interrupts such a thread, and the JDK then loses a socket that it has just accepted. */
-    private static final int ACCEPTOR_THREADS = 0;
+    /** One thread waits at the limit on connections. Several, or a selector, would accept beyond it and hang up on those callers. */
+    private static final int ACCEPTOR_THREADS = 1;
 
     private static final int USUAL_SELECTORS = -1;
     private static final int FEWEST_WORTH_A_SWEEP = 256;
@@ -39,6 +39,15 @@ final class ClosingConnector extends ServerConnector {
                 IO.close(socket);
             }
         }
+    }
+
+    /**
+     * An interrupt would make the JDK lose a socket that it has just accepted. Jetty has closed the port by now, which ends
+     * the thread once it no longer waits at the limit.
+     */
+    @Override
+    protected void interruptAcceptors() {
+        setAccepting(true);
     }
 
     @Override

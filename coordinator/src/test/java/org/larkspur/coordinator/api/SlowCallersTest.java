@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.ServerConnector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,22 @@ class SlowCallersTest {
         }
 
         assertThat(statusOf(ask("ada", "/short"))).isEqualTo(200);
+    }
+
+    @Test
+    void norDoStrangersWhoArrivedAllAtOnceJustBeforeHer() throws IOException {
+        start(Duration.ofSeconds(1));
+        ServerConnector port = (ServerConnector) server.jettyServer().server().getConnectors()[0];
+        for (int crowd = 0; crowd < 5; crowd++) {
+            port.setAccepting(false);
+            for (int stranger = 0; stranger < 16 * CONNECTIONS; stranger++) {
+                connect("127.0.0.2");
+            }
+            Socket analyst = connect("127.0.0.1");
+            port.setAccepting(true);
+
+            assertThat(statusOf(ask(analyst, "ada", "GET /short"))).isEqualTo(200);
+        }
     }
 
     @Test
