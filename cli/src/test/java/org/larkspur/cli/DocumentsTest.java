@@ -100,6 +100,13 @@ class DocumentsTest {
     }
 
     @Test
+    void theManualStandsWithoutTheJournal() throws IOException {
+        for (Path page : pagesIn(ROOT.resolve("docs"))) {
+            assertThat(matches(LINK, page)).as(page.toString()).noneMatch(link -> link.contains("journal/"));
+        }
+    }
+
+    @Test
     void theChangelogBeginsWithTheVersionThatIsBuilt() throws IOException {
         String version = matches(Pattern.compile("(?m)^## (\\S+)"), ROOT.resolve("CHANGELOG.md"))
                 .getFirst();
