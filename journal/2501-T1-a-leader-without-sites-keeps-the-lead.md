@@ -19,3 +19,9 @@ The number of sites heard never falls with a hand-over, so the lead cannot circl
 **Cost.** Two small calls a second, which extend protocol 5. A client that polls a follower of an idle consortium, and follows no redirect, draws the lead to that follower.
 
 **What remains.** A leader that some analysts reach and others do not keeps the lead. So does one that no analyst reaches, if it alone hears the most sites.
+
+**Later: sets, and not counts.** A model-run review saw that a leader which hears north and west stayed, beside a peer that hears south, though every job needed south.
+The leader now first compares how many of its open attempts each could serve. The lead can therefore return when those jobs end, 15 s later at the soonest. `SuccessorChoiceTest.theSitesThatRunningJobsNeedCountFirst` shows it.
+
+A hand-over cannot mend the leader that only some analysts reach, since the next may strand the others. A follower would have to relay requests, long polls and downloads over the ledger's link.
+That was not built, and `LeadReviewTest` has a test that is expected to fail.

@@ -25,3 +25,6 @@ and the site hung up on the leader every 9 s. Now beats come from the start, and
 **Tests.** `StalledLinkTest`, `GrpcLinkTest`, and the scenario `lossy-links`. All imitate the fault above TCP. No real MTU was changed.
 
 **Cost.** 24 kB for each session, and some 15 bytes in each bulk beat, which extends protocol 5. Behind such a path even the smallest jobs now fail, by name.
+
+**What remains.** A path that stalls at every try fails its jobs late. A try takes about 9 s, of which 6 pass before it is known to have stalled. So proof that the fault outlasted 120 s can come as late as 135 s,
+and an earlier verdict would fail jobs for a fault of about 115 s. Faster receipts would be needed. `StalledLinkTest.aLinkThatStallsOnEveryTryFailsTheJobOnTime` is expected to fail.

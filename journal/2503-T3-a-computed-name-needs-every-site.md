@@ -14,3 +14,6 @@ An independent model-run test of this fix found that the queue still went by the
 **Tests.** `ComputedNameTest`, `ExecutionTest`, and `JobLimitsTest.aJobGivesUpItsPlaceForASiteThatItWasNotExpectedToNeed`.
 
 **Cost.** One more rehearsal for such a script, and a second run where the data decide the name.
+
+**Later.** The fallback after five attempts now leaves out datasets whose sites are missing (`ComputedNameTest.aLateAttemptDoesNotPinASiteThatIsDownAndThatItHasNotRead`).
+Without any fallback, a script that finds twenty names one by one would run out of attempts. Such a job still opens at sites that it may never read, so their policies must admit it, and a new leader must reach them.

@@ -36,7 +36,7 @@ The largest excess of the live heap over the charge, for one job on 300 columns:
 Such jobs are suspended sooner, and so wait where they used to run side by side. Forms that share their lines are charged for each: the last script is charged 147 MiB for 117.
 The memo's limit was 8 million coefficients and is now 256 MiB, which is about the same for dense forms.
 
-The 18 MiB that remain in the third script were not traced. A job that meets a full heap in spite of the count still fails: suspending it would mean trusting its log of replies after an error that can strike in the middle of a write.
+The 18 MiB that remain in the third script were not traced. [3300](3300-T12-a-full-heap-failed-the-job-that-met-it.md) deals with a heap that fills in spite of the count.
 
 ## Tests
 

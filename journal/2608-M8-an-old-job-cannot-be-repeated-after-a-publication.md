@@ -12,3 +12,5 @@ So such a note holds for any sites. An analyst gains nothing by that, since a re
 **Cost, and what is left.** The first start after the upgrade reads that part of the log. A job gets no note if its line is only in an archive, or is so old that it names no script. Noting it for any script was rejected: a coordinator could then ask an old version anything.
 
 **Test.** `OldVersionsTest.aJobOfAReleaseThatKeptNoNotesCanBeRepeated`. In one run outside the suites, a job of a real cluster at `46d2fcaa` gave its first answer again after the upgrade and a publication.
+
+**Later.** The archives are read too, if they are mounted (`OldVersionsTest.soCanOneWhoseLineIsOnlyInAnArchive`). For a line that names no script there is nothing at the site to read.

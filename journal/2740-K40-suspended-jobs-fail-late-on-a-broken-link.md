@@ -10,5 +10,10 @@ Noted when suspension was built ([1701](1701-suspending-jobs.md)), and seen by a
 
 **Cost.** The sites may finish a product for a job that is suspended.
 
-**What remains.** Such a job must replay its script as far as the product before it fails, so one that also waits for memory is late by that wait.
-A suspended job that has all its replies still fails if one of its sites is lost, since only the replay could tell that it needs no more. A partner whose certificate is revoked still shows as unreachable.
+## The rest
+
+- A suspended job that had all its replies failed if one of its sites was lost. Now it fails unseen only if a round trip to that site was open, or it has had no answer yet. Otherwise its replay decides
+  (`OutageTest.aLostSiteCountsOnlyAgainstTheSuspendedJobsThatAreKnownToNeedIt`).
+- That replay, like one as far as a masked product, was late by its wait for memory. A job with an unreachable site or pair now gets memory ahead of all priorities
+  (`JobLimitsTest.aJobThatMayNotNeedItsLostSiteGetsTheMemoryToFindOut`). The jobs that it displaces pay with a replay.
+- A revoked partner showed as unreachable, with no hint of why. Both hints now name a revoked or expired certificate among the causes. They do not say which it is: a caller whose certificate is refused has not proved its name.

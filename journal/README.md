@@ -863,3 +863,8 @@ One entry for each bug, under its id.
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
+| [3300](3300-T12-a-full-heap-failed-the-job-that-met-it.md) | T12: A full heap failed whichever job met it |
+| [3301](3301-T28-a-request-id-returned-a-looser-job.md) | T28: A request id returned a job with a looser tolerance |
+| [3302](3302-T29-a-full-queue-of-tables-was-too-large.md) | T29: A table was too large because 4,096 others waited |
+| [3303](3303-T30-waiting-publications-blocked-health.md) | T30: Four waiting publications blocked a site's health check |
+| [3304](3304-T31-slow-scripts-held-up-the-survey.md) | T31: Slow scripts held up the handling of an outage |

@@ -123,7 +123,11 @@ public final class ScriptedEngine implements Engine {
             }
             case "loop" -> {
                 while (!release.await(10, TimeUnit.MILLISECONDS)) {
-                    MemoryAccount.current().hold(attempt, 1);
+                    if (submission.args().containsKey("large")) {
+                        claimHalfOfTheHeap(attempt);
+                    } else {
+                        MemoryAccount.current().hold(attempt, 1);
+                    }
                 }
             }
             case "hold", "persist" -> hold(attempt);

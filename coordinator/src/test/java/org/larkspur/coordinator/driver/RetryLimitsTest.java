@@ -41,6 +41,7 @@ import org.larkspur.planner.kept.LiveValue;
 import org.larkspur.planner.kept.MaterializationPolicy;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.WorkEncoder;
+import org.larkspur.testing.KnownIssue;
 
 /** The limits on trying again count only what the job itself may have caused. */
 class RetryLimitsTest {
@@ -117,6 +118,16 @@ class RetryLimitsTest {
     @Test
     void everyLeaderIsHeldAgainstAJobThatKillsItAsSoonAsAReplyComes() {
         assertThat(afterKillingFiveLeaders().idleResumptions()).isEqualTo(5);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "H1: a job whose leaders end without an error is tried over 20 times",
+            symptom = "beyond the limit")
+    void suchAJobIsNotGivenToASixthLeader() {
+        assertThat(afterKillingFiveLeaders().idleResumptions())
+                .as("leaders held against the job, which fails beyond the limit")
+                .isGreaterThan(JobLimits.STANDARD.attempts());
     }
 
     @Test

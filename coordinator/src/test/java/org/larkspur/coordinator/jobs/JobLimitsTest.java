@@ -173,6 +173,21 @@ class JobLimitsTest {
         }
     }
 
+    @Test
+    void aJobThatMayNotNeedItsLostSiteGetsTheMemoryToFindOut() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String local = ada.submit("{'script': 'loop', 'args': {'large': 1}}");
+            await().until(() -> holdersOfMemory(ada).equals(List.of(local)));
+            String remote = ada.submit("{'script': 'hoard', 'args': {'remote': 1}}");
+            await().until(() -> ada.job(remote).path("waiting_for").asText().contains("memory"));
+
+            cluster.engine.remote = Availability.UNREACHABLE;
+
+            await().until(() -> holdersOfMemory(ada).equals(List.of(remote)));
+        }
+    }
+
     private static List<String> holdersOfMemory(Analyst operator) {
         return operator.get("/v1/operator/jobs").json().findParents("memory_bytes").stream()
                 .filter(job -> job.get("memory_bytes").asLong() > 0)
