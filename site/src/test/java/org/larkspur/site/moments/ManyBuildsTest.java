@@ -37,10 +37,12 @@ class ManyBuildsTest {
             Quota builds = site.evaluator().workMemory().builds;
             builds.take(1L << 40);
             List<CompletableFuture<Answer>> answers =
-                    new ArrayList<>(IntStream.range(0, 5000).mapToObj(ask).toList());
+                    IntStream.range(0, 5000).mapToObj(ask).toList();
 
             builds.giveBack(1L << 40);
-            answers.add(ask.apply(-1));
+            
+
+assertThat(ask.apply(-1).join()).as("one more, which sets the queue going").isNotInstanceOf(Refusal.class);
 
             assertThat(answers.stream()
                             .map(CompletableFuture::join)
