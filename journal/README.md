@@ -868,3 +868,4 @@ One entry for each bug, under its id.
 | [3302](3302-T29-a-full-queue-of-tables-was-too-large.md) | T29: A table was too large because 4,096 others waited |
 | [3303](3303-T30-waiting-publications-blocked-health.md) | T30: Four waiting publications blocked a site's health check |
 | [3304](3304-T31-slow-scripts-held-up-the-survey.md) | T31: Slow scripts held up the handling of an outage |
+| [3305](3305-K38-K44-K48-H26-leads-that-were-checked.md) | K38, K44, K48 and H26: leads that were checked, and changed no code |
