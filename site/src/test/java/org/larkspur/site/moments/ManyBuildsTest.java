@@ -3,7 +3,6 @@ package org.larkspur.site.moments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -40,9 +39,10 @@ class ManyBuildsTest {
                     IntStream.range(0, 5000).mapToObj(ask).toList();
 
             builds.giveBack(1L << 40);
-            
 
-assertThat(ask.apply(-1).join()).as("one more, which sets the queue going").isNotInstanceOf(Refusal.class);
+            assertThat(ask.apply(-1).join())
+                    .as("one more, which sets the queue going")
+                    .isNotInstanceOf(Refusal.class);
 
             assertThat(answers.stream()
                             .map(CompletableFuture::join)
