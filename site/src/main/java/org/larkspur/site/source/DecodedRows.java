@@ -69,6 +69,12 @@ final class DecodedRows implements RowSource {
     @Override
     public void sendTo(Sink sink) throws IOException {
         Map<String, Format> formats = survey().byColumn(columns());
+        if (reader.format().dayZero() != null
+                && schema.columns().stream().noneMatch(column -> column.kind() == Column.Kind.DATE)) {
+            throw new ImportException(
+                    "<dataset>%s sets \"day_zero\", but no column has the kind \"date\". Give the serial numbers that kind in the schema"
+                            .formatted(Format.SUFFIX));
+        }
 
         long[] rows = {0};
         reader.read(

@@ -24,6 +24,9 @@ final class Decoders {
 
     private static final Pattern WHOLE = Pattern.compile("-?\\d+");
 
+    /** From 1927 to 2173, perhaps with a time. A number of another length could be a year, a month or a blank. */
+    private static final Pattern SERIAL_DATE = Pattern.compile("[1-9]\\d{4}([.,]\\d+)?");
+
     private Decoders() {}
 
     /**
@@ -106,6 +109,14 @@ final class Decoders {
             days = written.get().days(format);
         } else if (INFINITY.matcher(text).matches()) {
             days = number(text);
+        } else if (SERIAL_DATE.matcher(text).matches()) {
+            if (format.dayZero() == null) {
+                throw new BadCell(
+                        "is not a date such as 2024-01-31",
+                        "If it is a spreadsheet's serial number, "
+                                + Format.advice("day_zero", "the day that it counts from, usually \"1899-12-30\","));
+            }
+            days = Dates.parse(format.dayZero()) + number(text.replace(',', '.'));
         }
         return required(days, "a date such as 2024-01-31", IF_TEXT);
     }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.larkspur.algebra.catalog.Dates;
 
 /**
  * How one site writes its file of a dataset: {@code <dataset>.format.json}. A setting that is null is taken from the
@@ -16,6 +17,7 @@ import java.util.TreeMap;
  * @param headerLine counted from 1
  * @param multiline whether a quoted cell may hold lines that look like rows
  * @param firstYear a year of two digits is one of the hundred that begin here
+ * @param dayZero the date from which a spreadsheet counts its serial numbers, in columns of dates
  * @param units for a column of numbers, the currency or unit that may stand beside them
  * @param missing more ways to write a missing cell
  * @param rowNames whether each row begins with a name for which the header has no cell, as R may write it
@@ -31,12 +33,13 @@ public record Format(
         Percent percent,
         DateOrder dates,
         @JsonProperty("first_year") Integer firstYear,
+        @JsonProperty("day_zero") String dayZero,
         Map<String, String> units,
         List<String> missing,
         @JsonProperty("row_names") Boolean rowNames,
         Long rows) {
     public static final Format NONE =
-            new Format(null, null, null, null, null, null, null, null, null, null, null, null, null);
+            new Format(null, null, null, null, null, null, null, null, null, null, null, null, null, null);
 
     static final String SUFFIX = ".format.json";
 
@@ -64,6 +67,9 @@ public record Format(
         require(separator == null || "\"\r\n".indexOf(separator) < 0, "\"separator\" cannot be a quote or a line end");
         require(escape == null || escape == '\\' || escape == '"', "\"escape\" must be a backslash or a quote");
         require(headerLine == null || headerLine >= 1, "\"header_line\" is counted from 1");
+        require(
+                dayZero == null || Double.isFinite(Dates.parse(dayZero)),
+                "\"day_zero\" must be a date such as \"1899-12-30\"");
         require(rows == null || rows >= 0, "\"rows\" cannot be negative");
         require(
                 units.values().stream().allMatch(unit -> unit != null && !unit.isBlank()),
@@ -97,6 +103,7 @@ public record Format(
                 percent,
                 dates,
                 firstYear,
+                dayZero,
                 units,
                 missing,
                 rowNames,
@@ -114,6 +121,7 @@ public record Format(
                 percent,
                 order,
                 firstYear,
+                dayZero,
                 beside,
                 missing,
                 rowNames,
@@ -132,6 +140,7 @@ public record Format(
                 percent,
                 dates,
                 firstYear,
+                dayZero,
                 units,
                 missing,
                 rowNames,

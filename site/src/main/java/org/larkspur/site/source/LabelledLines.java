@@ -11,7 +11,7 @@ import org.larkspur.algebra.catalog.Column;
 
 /**
  * Finds the lines of a text file that are laid out unlike its rows: headings, notes, and summaries such as "Average". A line has a
- * label if it has words that are new to their column. Above the last line, a label alone refuses nothing.
+ * label if it has words that are new to their column. Above the last line, a label alone refuses a line only among names.
  */
 final class LabelledLines {
     /** As spreadsheets call their last line of sums. */
@@ -21,6 +21,10 @@ final class LabelledLines {
     /** Among names, nothing else tells a last line of round medians from a loan. */
     private static final Pattern STATISTIC =
             Pattern.compile("(?i)((weighted )?(average|avg|mean)|median|min(imum)?|max(imum)?|count)[.:]?");
+
+    /** These could be levels, but they are nobody's name, as Max and Min are. */
+    private static final Pattern NO_NAME =
+            Pattern.compile("(?i)(?!(min|max)$)(" + STATISTIC + "|(sub-?)?" + TOTAL + ")");
 
     private static final int COLUMNS_WATCHED = 4;
     private static final int HEADINGS_COMPARED = 1000;
@@ -34,6 +38,7 @@ final class LabelledLines {
     private final boolean drafting;
     private final int[] watched;
     private final List<TextForms> forms;
+    private final long[] firstStatistics;
     private final Set<String> headings = new HashSet<>();
     private long rows;
     private long bareLines;
@@ -60,6 +65,7 @@ final class LabelledLines {
                 .limit(drafting || counted ? 0 : COLUMNS_WATCHED)
                 .toArray();
         this.forms = IntStream.of(watched).mapToObj(_ -> new TextForms()).toList();
+        this.firstStatistics = new long[watched.length];
     }
 
     /** Whether the last line is the table's totals, and no row. A draft reads no numbers, and leaves it to the import to check them. */
@@ -101,6 +107,13 @@ final class LabelledLines {
                 labelled |= label;
                 unique &= above == 0 && column.hasOneLoneForm();
                 standsOut |= label && !column.isFreeText() && !levels.contains(text);
+                if (label
+                        && !keyed
+                        && firstStatistics[n] == 0
+                        && NO_NAME.matcher(text).matches()
+                        && beginsWith(NO_NAME, texts)) {
+                    firstStatistics[n] = line;
+                }
             }
         }
         int gaps = labelled && texts.contains("") ? totals.firstGapsIn(cells) : 0;
@@ -158,6 +171,11 @@ final class LabelledLines {
             throw new ImportException(
                     "line %d looks like a note or a heading: it has words, and nothing else. Delete such lines or, if it is a borrower, %s"
                             .formatted(firstHeading, Format.adviceToStateRows()));
+        }
+        for (int n = 0; n < watched.length; n++) {
+            if (firstStatistics[n] > 0 && forms.get(n).isFreeText()) {
+                throw totals.maybeSummary(firstStatistics[n]);
+            }
         }
         OptionalLong nameless = keyed || watched.length == 0 || watched[0] > 0
                 ? OptionalLong.empty()

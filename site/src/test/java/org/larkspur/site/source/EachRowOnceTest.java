@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 /** No row is dropped on a guess, and nothing becomes a row that may be a summary or a copy. */
 class EachRowOnceTest {
@@ -232,6 +233,32 @@ class EachRowOnceTest {
         part("part-2.csv", 300, 500);
         part("part-3.csv", 30, 220);
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("part-1.csv and part-3.csv", "\"rows\"");
+    }
+
+    @Test
+    @KnownIssue(
+            value = "I4: a keyless copy under a part's name counts twice if its rows changed",
+            symptom = "to raise a throwable")
+    void soIsOneInWhichEveryRowChanged() throws IOException {
+        exportTwice();
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("part-2.csv");
+    }
+
+    @Test
+    void theNumberOfRowsShowsACopyInWhichEveryRowChanged() throws IOException {
+        exportTwice();
+        write(folder.resolve("loans.format.json"), "{\"rows\": 200}");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("it has 400 rows");
+    }
+
+    /** The same loans, before and after a month's payments. */
+    private void exportTwice() throws IOException {
+        Random random = new Random(1);
+        int[] balances = random.ints(200, 1000, 90_000).toArray();
+        write(folder.resolve("loans/part-1.csv"), lines("balance,bad", 200, i -> balances[i] + ",0"));
+        write(
+                folder.resolve("loans/part-2.csv"),
+                lines("balance,bad", 200, i -> balances[i] - random.nextInt(1, 900) + ",0"));
     }
 
     @ParameterizedTest

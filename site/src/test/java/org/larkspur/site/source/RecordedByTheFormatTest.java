@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.testing.KnownIssue;
 
 /** Checksums, the end of a gzip stream, and the types that Arrow and pandas note. */
 class RecordedByTheFormatTest {
@@ -87,6 +88,18 @@ class RecordedByTheFormatTest {
         assertThat(SourceFiles.open(Path.of("src/test/resources/parquet/pandas-sliced.parquet"), SchemaFile.NONE)
                         .hasKeys())
                 .isFalse();
+    }
+
+    /** By pyarrow: x was 30, 10, 40, 20 under RangeIndex(1000, 1004, name="key"), and the table was then sorted by x. */
+    @Test
+    @KnownIssue(
+            value = "I7: a range of keys does not follow the rows that Arrow sorts",
+            symptom = "the first key's row")
+    void aKeyStaysWithItsRowWhenArrowSortsTheTable() throws IOException {
+        Files.copy(Path.of("src/test/resources/parquet/pandas-sorted.parquet"), folder.resolve("loans.parquet"));
+        assertThat(Export.in(folder).rows().get(1000L))
+                .as("the first key's row")
+                .containsExactly(30.0);
     }
 
     /** By pyarrow. The nearest such float to 9999 is 10000. */

@@ -199,6 +199,20 @@ class SettingsTest {
     }
 
     @Test
+    void serialNumbersInAColumnOfDatesCountFromTheStatedDay() throws IOException {
+        write(folder.resolve("loans.csv"), "key,opened\n1,45322\n2,45322.5\n3,2024-01-31\n4,20240131\n5,99999\n");
+        write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"opened\", \"kind\": \"date\"}]}");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("line 2", "\"day_zero\"");
+
+        write(folder.resolve("loans.format.json"), "{\"day_zero\": \"1899-12-30\", \"missing\": [\"99999\"]}");
+        assertThat(Export.in(folder).column(0)).containsExactly(19_753.0, 19_753.5, 19_753.0, 19_753.0, Double.NaN);
+
+        write(folder.resolve("loans.csv"), "key,opened\n1,45322\n");
+        write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"opened\", \"kind\": \"number\"}]}");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("no column has the kind \"date\"");
+    }
+
+    @Test
     @KnownIssue(value = "K16: a spreadsheet's serial dates are drafted as numbers", symptom = "the drafted kind")
     void aSerialDateIsNoNumber() throws IOException {
         write(folder.resolve("loans.csv"), Export.lines("key,opened", 60, i -> i + "," + (45_292 + i)));

@@ -84,6 +84,24 @@ class SummaryLinesTest {
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("line 302 looks like");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, Average", "150, Average", "150, Subtotal", "299, MEDIAN:"})
+    void soIsOneAboveTheLastLineUntilTheRowsAreStated(int at, String label) throws IOException {
+        write(folder.resolve("loans.schema.json"), "{\"skip\": [\"who\"]}");
+        write(
+                folder.resolve("loans.csv"),
+                lines(
+                        "who,term",
+                        301,
+                        row -> row == at
+                                ? label + ",32"
+                                : (row == 20 ? "Max" : word(row)) + "," + 12 * random.nextInt(1, 6)));
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("line " + (at + 2) + " looks like");
+
+        write(folder.resolve("loans.format.json"), "{\"rows\": 301}");
+        assertThat(Export.in(folder).rows()).hasSize(301);
+    }
+
     @Test
     void aLineWithAKeyAndNoLabelIsALoanWhateverItAddsUpTo() throws IOException {
         List<String> rows = loans();
