@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.protocol.identity.Trust;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +15,6 @@ final class ConfigFile {
     private final Path file;
     private CoordinatorConfig config;
     private String trouble = "";
-    private String troubleWithTrust = "";
 
     ConfigFile(Path file) throws IOException {
         this.file = file;
@@ -48,23 +46,5 @@ final class ConfigFile {
         LOG.info("the sites are now {}, so the coordinator starts again", sites);
         config = config.withSites(sites);
         return true;
-    }
-
-    /** Whether the revocation list has changed. One that is half written, or wrong, changes nothing. */
-    boolean trustsOtherThan(Trust present) {
-        try {
-            boolean changed = !Trust.load(config.ca()).revoked().equals(present.revoked());
-            if (changed) {
-                LOG.info("the revocation list has changed, so the coordinator starts again");
-            }
-            troubleWithTrust = "";
-            return changed;
-        } catch (IOException e) {
-            if (!e.toString().equals(troubleWithTrust)) {
-                LOG.error("the same certificates stay revoked: {}", e.toString());
-            }
-            troubleWithTrust = e.toString();
-            return false;
-        }
     }
 }

@@ -44,8 +44,8 @@ import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
 import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Revocations;
 import org.larkspur.protocol.identity.Role;
-import org.larkspur.protocol.identity.Trust;
 import org.larkspur.protocol.link.LinkServer;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.protocol.link.Scheduler;
@@ -61,7 +61,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final StopDeadline stopDeadline;
     private Ledger ledger;
-    private Trust trust;
+    private Revocations revocations;
     /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
     private Duration certifiedFor;
 
@@ -104,7 +104,11 @@ public final class CoordinatorNode implements AutoCloseable {
         long began = nanos.getAsLong();
         while (ledger.status().role() != ReplicaStatus.Role.STOPPED) {
             Thread.sleep(WATCH_PERIOD);
-            if (settings.reread() || settings.trustsOtherThan(trust)) {
+            if (settings.reread()) {
+                return;
+            }
+            if (revocations.haveGrown()) {
+                LOG.info("a certificate has been revoked, so the coordinator starts again");
                 return;
             }
             // Its open links would keep it the leader, though no analyst can reach it. No peer accepts a new one.
@@ -152,12 +156,12 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private void assemble(CoordinatorConfig config) throws IOException {
-        Credentials credentials = Credentials.load(config.ca(), config.certificate(), config.privateKey());
+        revocations = new Revocations(config.ca(), config.markDir());
+        Credentials credentials = Credentials.load(revocations.trust(), config.certificate(), config.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.COORDINATOR))) {
             throw new IOException(
                     config.certificate() + " is not the certificate of a coordinator named " + config.name());
         }
-        trust = credentials.trust();
         certifiedFor = Duration.between(Instant.now(), credentials.validUntil());
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Metrics.addRegistry(meters);

@@ -83,7 +83,7 @@ public final class SiteMain {
                         .addShutdownHook(new Thread(() -> http.node().ifPresent(SiteNode::silence)));
                 StartChecks checks = StartChecks.USUAL;
                 while (true) {
-                    checks = serveUntilDamaged(config, workers, http, checks);
+                    checks = serveUntilRestart(config, workers, http, checks);
                     LogDiskWait.untilReadable(
                             List.of(config.boundaryLog(), config.boundaryLogCopy()), LogDiskWait.PATIENCE, LOG::warn);
                 }
@@ -91,17 +91,21 @@ public final class SiteMain {
         }
     }
 
-    /** Starting anew rebuilds the store, and forgets all that was computed from it. To jobs it is only a restart. */
-    private static StartChecks serveUntilDamaged(SiteConfig config, Workers workers, SiteHttp http, StartChecks checks)
+    /** Starting anew rebuilds the store, forgets all that was computed from it, and ends every link and TLS session. To jobs it is only a restart. */
+    private static StartChecks serveUntilRestart(SiteConfig config, Workers workers, SiteHttp http, StartChecks checks)
             throws IOException, InterruptedException {
         try (SiteNode node = SiteNode.start(config, workers, checks)) {
             http.show(Optional.of(node));
             if (node.store().behind().isEmpty()) {
                 LOG.info("{} is ready", config.name());
             }
-            node.keepUntilDamaged();
-            LOG.error("The store is damaged. The site will rebuild it before it answers again.");
+            node.keepUntilRestart();
             http.show(Optional.empty());
+            if (node.store().intact()) {
+                LOG.info("A certificate has been revoked, so the site starts again.");
+                return checks;
+            }
+            LOG.error("The store is damaged. The site will rebuild it before it answers again.");
             return node.store().checksForNextStart();
         }
     }

@@ -17,6 +17,7 @@ import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Revocations;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.link.Endpoint;
 import org.larkspur.protocol.link.LinkDialer;
@@ -51,7 +52,8 @@ public record SiteNode(
         LogArchiver archiver,
         Scheduler.Repetition segmentChecks,
         Gateway gateway,
-        ProtocolVersion protocol)
+        ProtocolVersion protocol,
+        Revocations revocations)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
     /** Longer than the 120 s for which a job waits for a site. */
@@ -70,7 +72,8 @@ public record SiteNode(
 
     static SiteNode start(SiteConfig config, Workers workers, StartChecks checks) throws IOException {
         SiteConfig.Tls tls = config.tls();
-        Credentials credentials = Credentials.load(tls.authority(), tls.certificate(), tls.privateKey());
+        Revocations revocations = new Revocations(tls.authority(), config.markDir());
+        Credentials credentials = Credentials.load(revocations.trust(), tls.certificate(), tls.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.SITE))) {
             throw new IOException(tls.certificate() + " is not the certificate of the site " + config.name());
         }
@@ -123,7 +126,7 @@ public record SiteNode(
                 config.boundaryLog(), config.boundaryLogCopy(), config.boundaryLogArchives(), config.markDir());
         archiver.start(Scheduler.system());
         Scheduler.Repetition segmentChecks = Scheduler.system().every(SEGMENT_CHECK_PERIOD, () -> log.check(segments));
-        return new SiteNode(store, evaluator, log, archiver, segmentChecks, gateway, protocol);
+        return new SiteNode(store, evaluator, log, archiver, segmentChecks, gateway, protocol, revocations);
     }
 
     /**
@@ -221,10 +224,10 @@ public record SiteNode(
         return log.failing() ? Optional.of("boundary log unwritable") : Optional.empty();
     }
 
-    /** Does the store's upkeep on the calling thread, and returns only if the store can no longer be trusted. */
-    void keepUntilDamaged() throws InterruptedException {
+    /** Does the store's upkeep on the calling thread, until the store can no longer be trusted or another certificate is revoked. */
+    void keepUntilRestart() throws InterruptedException {
         ScrubPace scrub = new ScrubPace();
-        while (store.intact()) {
+        while (store.intact() && !revocations.haveGrown()) {
             Thread.sleep(UPKEEP_PERIOD);
             store.keepOldVersions(gateway.policy().keptVersions());
             store.upkeep(scrub.nextBytes(evaluator.gauges().consumers() > 0));

@@ -61,7 +61,7 @@ record KeyChecks(Identity node, Path authority, Path certificate, Path key) {
         } catch (GeneralSecurityException e) {
             return Finding.failed("certificate", "was not signed by the authority in " + authority);
         }
-        if (credentials.trust().revoked().filter(list -> list.isRevoked(own)).isPresent()) {
+        if (credentials.trust().hasRevoked(own)) {
             return Finding.failed("certificate", "has been revoked; enrol the node again, with a new key");
         }
         if (!credentials.identity().equals(node)) {

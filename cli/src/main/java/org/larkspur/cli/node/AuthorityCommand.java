@@ -25,13 +25,15 @@ public final class AuthorityCommand extends CommandBase {
         out().println("Created the authority. Give analysts " + folder.resolve(Credentials.AUTHORITY_FILE) + ".");
     }
 
-    @Command(description = "Adds a node's CERTIFICATE to the revocation list in the authority's FOLDER.")
+    @Command(
+            description =
+                    "Adds a node's CERTIFICATE, and its renewals, to the revocation list in the authority's FOLDER.")
     void revoke(
             @Parameters(paramLabel = "FOLDER") Path folder, @Parameters(paramLabel = "CERTIFICATE") Path certificate)
             throws IOException {
         String node = Authority.load(folder).revoke(certificate, folder).name();
         out().printf(
-                        "Revoked that certificate of %s.%nPut %s beside ca.pem at every node and analyst, and restart the sites.%n",
+                        "Revoked that certificate of %s, and any other on record for its key.%nPut %s beside ca.pem at every node and analyst.%n",
                         node, folder.resolve(Trust.REVOKED_FILE));
     }
 }

@@ -67,7 +67,7 @@ public final class EnrolCommand extends CommandBase {
             throws IOException {
         SigningRequest request = SigningRequest.read(file);
         Identity node = new Identity(new SiteId(name).name(), role);
-        Authority.load(authority).enrol(request, node, Objects.requireNonNullElse(hosts, List.of()), out);
+        Authority.load(authority).enrol(request, node, Objects.requireNonNullElse(hosts, List.of()), authority, out);
         out().printf(
                         "Signed the key with fingerprint %s.%nOnce %s has confirmed that, send it the files in %s.%n",
                         request.fingerprint(), name, out);

@@ -24,15 +24,19 @@ public final class TokenCommand extends CommandBase {
     void issue(
             @Parameters(paramLabel = "FILE") Path file,
             @Parameters(paramLabel = "ANALYST") String analyst,
-            @Option(names = "--days", paramLabel = "N", description = "It expires after so many days. Default: never.")
-                    Optional<Integer> days)
+            @Option(
+                            names = "--days",
+                            paramLabel = "N",
+                            defaultValue = "365",
+                            description = "It expires after so many days. Default: 365.")
+                    int days)
             throws IOException {
-        if (days.orElse(1) < 1) {
+        if (days < 1) {
             throw new CommandFailure(Exit.USAGE, "--days must be 1 or more");
         }
-        Optional<Instant> expiry = days.map(Duration::ofDays).map(Instant.now().truncatedTo(ChronoUnit.SECONDS)::plus);
+        Instant expiry = Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(Duration.ofDays(days));
         out().println(new TokenFile(file)
-                .issue(List.of(new AnalystId(analyst)), expiry)
+                .issue(List.of(new AnalystId(analyst)), Optional.of(expiry))
                 .get(analyst));
     }
 

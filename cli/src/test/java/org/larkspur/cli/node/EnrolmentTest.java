@@ -19,6 +19,7 @@ import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.identity.SigningRequest;
+import org.larkspur.protocol.identity.Trust;
 import org.larkspur.testing.Syncs;
 
 class EnrolmentTest {
@@ -109,11 +110,11 @@ class EnrolmentTest {
         Invocation.of("token", "issue", file, "nevada").succeeded();
         assertThat(file)
                 .content()
-                .matches("[0-9a-f]{64} ada\n[0-9a-f]{64} nevada\n")
+                .matches("[0-9a-f]{64} ada \\S+\n[0-9a-f]{64} nevada \\S+\n")
                 .doesNotContain(token);
 
         Invocation.of("token", "revoke", file, "ada").succeeded();
-        assertThat(file).content().matches("[0-9a-f]{64} nevada\n");
+        assertThat(file).content().matches("[0-9a-f]{64} nevada \\S+\n");
         Invocation.of("token", "revoke", file, "ada").failed(Exit.FAILED, "no token");
     }
 
@@ -135,6 +136,25 @@ class EnrolmentTest {
         Duration term =
                 Duration.between(credentials.certificate().getNotBefore().toInstant(), end);
         assertThat(credentials.authority().getNotAfter().toInstant()).isAfter(end.plus(term.multipliedBy(3)));
+    }
+
+    @Test
+    void aRevocationCoversEveryCertificateOfTheKeyAndNoOther() throws IOException {
+        sign("bank").succeeded();
+        Credentials first = Credentials.load(keys);
+        sign("bank").succeeded();
+        Invocation.of("authority", "revoke", authority, keys.resolve("cert.pem"))
+                .succeeded();
+
+        assertThat(Trust.load(authority.resolve("ca.pem")).revoked())
+                .containsOnly(
+                        first.certificate().getSerialNumber(),
+                        Credentials.load(keys).certificate().getSerialNumber());
+        sign("bank").failed(Exit.FAILED, "has been revoked");
+
+        Files.delete(keys.resolve("key.pem"));
+        Invocation.of("enrol", "request", "bank", "--keys", keys).succeeded();
+        sign("bank").succeeded();
     }
 
     private Invocation sign(String name) {

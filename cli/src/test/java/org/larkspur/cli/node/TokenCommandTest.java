@@ -51,6 +51,14 @@ class TokenCommandTest {
     }
 
     @Test
+    void aTokenLastsAYearUnlessItIsGivenAnotherTerm() throws IOException {
+        Path file = folder.resolve("tokens");
+        Invocation.of("token", "issue", file, "ada").succeeded();
+        Instant expiry = Instant.parse(Files.readString(file).strip().split(" ", 3)[2]);
+        assertThat(Duration.between(Instant.now(), expiry).toDays()).isEqualTo(364);
+    }
+
+    @Test
     void changesAtTheSameTimeAreAllKept() throws Exception {
         TokenFile tokens = new TokenFile(folder.resolve("tokens"));
         List<Callable<Object>> changes = IntStream.range(0, 16)

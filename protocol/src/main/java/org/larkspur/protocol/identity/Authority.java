@@ -10,14 +10,14 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -32,7 +32,6 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509CRLHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
@@ -101,8 +100,11 @@ public final class Authority {
     /**
      * Certifies a key that its owner keeps, and writes the certificate and the authority's own into the folder. Only
      * the key is taken from the request: who the node is, and where, is for the authority to say.
+     *
+     * @param own this authority's folder
      */
-    public void enrol(SigningRequest request, Identity node, List<String> hosts, Path folder) throws IOException {
+    public void enrol(SigningRequest request, Identity node, List<String> hosts, Path own, Path folder)
+            throws IOException {
         if (!request.name().equals(node.name())) {
             throw new IOException("the request is from " + request.name() + ", not from " + node.name());
         }
@@ -111,16 +113,24 @@ public final class Authority {
         if (node.role() == Role.SITE && !hosts.isEmpty()) {
             throw new IOException("a site's certificate names no host; --host is for coordinators");
         }
+        IssuedCertificates issued = new IssuedCertificates(own);
+        Trust trust = Trust.load(own.resolve(Credentials.AUTHORITY_FILE));
+        if (issued.withKey(request.key()).stream().anyMatch(trust::hasRevoked)) {
+            throw new IOException(
+                    "the key in that request has been revoked. Delete the node's key.pem, and make a new request");
+        }
+        X509Certificate signed = certify(node, hosts, request.key());
+        issued.add(signed);
         Durable.createFolder(folder);
-        Pem.write(folder.resolve(Credentials.CERTIFICATE_FILE), certify(node, hosts, request.key()));
+        Pem.write(folder.resolve(Credentials.CERTIFICATE_FILE), signed);
         Pem.write(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
     }
 
-    /** Adds a certificate to the revocation list in this authority's folder, and returns whose it is. */
+    /** Adds a certificate, and all others for its key, to the revocation list in this authority's folder, and returns whose it is. */
     public Identity revoke(Path certificateFile, Path folder) throws IOException {
         X509Certificate revoked = Pem.readCertificate(certificateFile);
-        Optional<X509CRL> earlier =
-                Trust.load(folder.resolve(Credentials.AUTHORITY_FILE)).revoked();
+        Set<BigInteger> serials = new TreeSet<>(
+                Trust.load(folder.resolve(Credentials.AUTHORITY_FILE)).revoked());
         if (revoked.equals(certificate)) {
             throw new IOException(certificateFile + " is the authority's own certificate, and not a node's");
         }
@@ -131,12 +141,10 @@ public final class Authority {
             // The authority is kept offline, and a list that ran out would stop every node.
             X509v2CRLBuilder list =
                     new JcaX509v2CRLBuilder(certificate, since).setNextUpdate(certificate.getNotAfter());
-            if (earlier.isPresent()) {
-                list.addCRL(new JcaX509CRLHolder(earlier.get()));
-            }
-            if (earlier.filter(known -> known.isRevoked(revoked)).isEmpty()) {
-                list.addCRLEntry(revoked.getSerialNumber(), since, CRLReason.unspecified);
-            }
+            IssuedCertificates issued = new IssuedCertificates(folder);
+            issued.add(revoked);
+            issued.withKey(revoked.getPublicKey()).forEach(each -> serials.add(each.getSerialNumber()));
+            serials.forEach(serial -> list.addCRLEntry(serial, since, CRLReason.unspecified));
             byte[] signed = list.build(signer(key)).getEncoded();
             Durable.write(
                     folder.resolve(Trust.REVOKED_FILE),
@@ -150,7 +158,7 @@ public final class Authority {
     private Credentials issue(Identity node, List<String> hosts) {
         KeyPair keys = newKeys();
         return new Credentials(
-                new Trust(certificate, Optional.empty()), certify(node, hosts, keys.getPublic()), keys.getPrivate());
+                new Trust(certificate, Set.of()), certify(node, hosts, keys.getPublic()), keys.getPrivate());
     }
 
     private X509Certificate certify(Identity node, List<String> hosts, PublicKey nodeKey) {

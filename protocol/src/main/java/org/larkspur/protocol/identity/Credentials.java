@@ -27,8 +27,12 @@ public record Credentials(Trust trust, X509Certificate certificate, PrivateKey k
     }
 
     public static Credentials load(Path authorityFile, Path certificateFile, Path keyFile) throws IOException {
+        return load(Trust.load(authorityFile), certificateFile, keyFile);
+    }
+
+    public static Credentials load(Trust trust, Path certificateFile, Path keyFile) throws IOException {
         X509Certificate certificate = Pem.readCertificate(certificateFile);
-        return new Credentials(Trust.load(authorityFile), certificate, Pem.readKey(keyFile, certificate));
+        return new Credentials(trust, certificate, Pem.readKey(keyFile, certificate));
     }
 
     public void save(Path folder) throws IOException {

@@ -19,7 +19,7 @@ class RevocationDateTest {
         authority.revoke(folder.resolve(Credentials.CERTIFICATE_FILE), folder);
 
         Trust trust = Trust.load(folder.resolve(Credentials.AUTHORITY_FILE));
-        X509CRL list = trust.revoked().orElseThrow();
+        X509CRL list = Pem.readRevoked(folder.resolve(Trust.REVOKED_FILE), trust.authority());
         assertThat(list.getThisUpdate()).isBeforeOrEqualTo(trust.authority().getNotBefore());
         assertThat(list.getRevokedCertificate(site.certificate()).getRevocationDate())
                 .isBeforeOrEqualTo(trust.authority().getNotBefore());
