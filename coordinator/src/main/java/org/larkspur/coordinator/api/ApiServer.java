@@ -40,7 +40,9 @@ public final class ApiServer implements AutoCloseable {
         this.ledger = ledger;
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
-        IdTokens idTokens = new IdTokens(config.signIn(), new SubjectBindings(ledger, jobs::confirmLead));
+        IdTokens idTokens = new IdTokens(
+                config.signIn(),
+                new SubjectBindings(ledger, jobs::confirmLead, new TokenRegistry(config.tokensFile())));
         authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;

@@ -116,7 +116,14 @@ final class Authenticator {
         return Optional.ofNullable(http.header("Authorization"))
                 .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
                 .map(header -> header.substring(SCHEME.length()).strip())
-                .flatMap(token -> tokens.ownerOf(token).or(() -> idTokens.ownerOf(token)))
+                .flatMap(token -> ownerOf(token, http))
                 .orElseThrow(Rejection::unauthorized);
+    }
+
+    /** An ID token cannot be revoked, and may last less long than a download. */
+    private Optional<AnalystId> ownerOf(String token, Context http) {
+        Optional<AnalystId> issuedTo = tokens.ownerOf(token);
+        new OpenRequest(() -> issuedTo.isEmpty() || issuedTo.equals(tokens.ownerOf(token))).attachTo(http);
+        return issuedTo.or(() -> idTokens.ownerOf(token));
     }
 }

@@ -24,6 +24,7 @@ final class JobRoutes {
     private static final int DEFAULT_LISTED = 100;
     private static final int MAX_LISTED = 10_000;
     private static final int CELLS_AT_A_TIME = 3 << 16;
+    private static final int CELLS_BETWEEN_CHECKS = 1 << 14;
     private static final int BYTES_OF_A_NAME = 48;
 
     private final Jobs jobs;
@@ -36,6 +37,7 @@ final class JobRoutes {
 
     void submit(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
+        OpenRequest.of(http).requireToken();
         checkCanPlan(body);
         accepted(http, jobs.submit(new LibraryCalls(jobs).completed(body.request()), body.requestId()));
     }
@@ -46,6 +48,7 @@ final class JobRoutes {
 
     void explain(AnalystId analyst, Context http) throws IOException, InterruptedException {
         JobBody body = JobBody.read(analyst, http);
+        OpenRequest.of(http).requireToken();
         checkCanPlan(body);
         ApiJson.reply(http, jobs.explain(new LibraryCalls(jobs).completed(body.request())));
     }
@@ -68,7 +71,8 @@ final class JobRoutes {
 
     void show(AnalystId analyst, Context http) throws IOException, InterruptedException {
         Duration patience = Duration.ofMillis((long) (1000 * number(http, "wait", 0, MAX_WAIT_SECONDS)));
-        reply(http, found(jobs.status(analyst, id(http), patience)));
+        JobId id = id(http);
+        reply(http, found(OpenRequest.of(http).await(() -> jobs.status(analyst, id, patience))));
     }
 
     void cancel(AnalystId analyst, Context http) throws IOException, InterruptedException {
@@ -106,7 +110,7 @@ final class JobRoutes {
     }
 
     /** A piece at a time, so that many large downloads at once need little memory. */
-    private void stream(JobId id, AttemptReport.Output output, Context http) throws IOException {
+    private void stream(JobId id, AttemptReport.Output output, Context http) throws IOException, InterruptedException {
         int total = output.rows() * output.cols();
         // Read before the reply begins, while a damaged disk can still be reported as such.
         double[] cells = jobs.documents().cells(id, output, 0, Math.min(total, CELLS_AT_A_TIME));
@@ -128,8 +132,10 @@ final class JobRoutes {
             while (cells.length > 0) {
                 for (double cell : cells) {
                     json.writeNumber(cell);
+                    if (++written % CELLS_BETWEEN_CHECKS == 0) {
+                        OpenRequest.of(http).requireToken();
+                    }
                 }
-                written += cells.length;
                 cells = jobs.documents().cells(id, output, written, Math.min(total - written, CELLS_AT_A_TIME));
             }
             json.writeEndArray();

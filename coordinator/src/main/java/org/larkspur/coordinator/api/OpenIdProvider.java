@@ -36,7 +36,17 @@ public record OpenIdProvider(
     }
 
     boolean mayVouchFor(String name) {
-        return analysts.stream()
-                .anyMatch(listed -> listed.startsWith("*") ? name.endsWith(listed.substring(1)) : name.equals(listed));
+        return analysts.stream().anyMatch(listed -> matches(listed, name));
+    }
+
+    /** Whether the operator has given it this very name, or the whole domain of this address. */
+    boolean isGiven(String name) {
+        return subjects.containsKey(name)
+                || analysts.stream()
+                        .anyMatch(listed -> listed.equals(name) || (listed.contains("@") && matches(listed, name)));
+    }
+
+    private static boolean matches(String listed, String name) {
+        return listed.startsWith("*") ? name.endsWith(listed.substring(1)) : name.equals(listed);
     }
 }

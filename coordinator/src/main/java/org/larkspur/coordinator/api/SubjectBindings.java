@@ -20,14 +20,16 @@ final class SubjectBindings {
 
     private final Ledger ledger;
     private final Supplier<LeaderTerm> lead;
+    private final TokenRegistry issued;
 
-    SubjectBindings(Ledger ledger, Supplier<LeaderTerm> lead) {
+    SubjectBindings(Ledger ledger, Supplier<LeaderTerm> lead, TokenRegistry issued) {
+        this.issued = issued;
         this.ledger = ledger;
         this.lead = lead;
     }
 
     /**
-     * @throws Rejection if the name is another subject's
+     * @throws Rejection if the name is another subject's, or an issued token's
      * @throws NotLeading if only the leader can tell
      */
     void require(OpenIdProvider provider, String name, String subject) {
@@ -43,12 +45,20 @@ final class SubjectBindings {
         LeaderTerm term = lead.get();
         synchronized (this) {
             byte[] bound = boundUnder(key);
+            if (bound == null && !provider.isGiven(name) && isHeldOtherwise(name)) {
+                throw taken(provider, name, subject);
+            }
             if (bound == null || provider.subjects().containsKey(name)) {
                 term.commit(new Command.Put(key, wanted), Map.of());
             } else if (!Arrays.equals(bound, wanted)) {
                 throw taken(provider, name, subject);
             }
         }
+    }
+
+    private boolean isHeldOtherwise(String name) {
+        return issued.mayName(name)
+                || !ledger.valuesWithPrefix("subjects/" + name + " ").isEmpty();
     }
 
     private byte[] boundUnder(String key) {
@@ -58,7 +68,7 @@ final class SubjectBindings {
     private static Rejection taken(OpenIdProvider provider, String name, String subject) {
         LOG.warn("another account at {} has signed in as {}, and is refused", provider.issuer(), name);
         return Rejection.forbidden(
-                "the name %s belongs to another account at %s. If it and its jobs are yours, ask the operator to add \"%1$s\": \"%s\" to the provider's \"subjects\""
-                        .formatted(name, provider.issuer(), subject));
+                "the name %s belongs to another account. If it and its jobs are yours, ask the operator to add \"%1$s\": \"%s\" to the \"subjects\" of %s"
+                        .formatted(name, subject, provider.issuer()));
     }
 }

@@ -47,6 +47,16 @@ final class TokenRegistry {
         }
     }
 
+    /** Whether a token has been issued under that name, even one that has expired. So it may have, if the file cannot be read. */
+    boolean mayName(String name) {
+        try {
+            return refresh().values().stream()
+                    .anyMatch(grant -> grant.analyst.name().equals(name));
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
     private synchronized Map<String, Grant> refresh() throws IOException {
         Optional<FileStamp> stamp = FileStamp.of(file);
         if (stamp.isEmpty() || !stamp.equals(loaded)) {

@@ -18,7 +18,10 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import io.javalin.Javalin;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -44,10 +47,12 @@ class TokensTest {
     private String issuer;
     private IdTokens tokens;
     private Coordinators cluster;
+    private TokenRegistry issued;
 
     @BeforeEach
     void start(@TempDir Path folder) throws JOSEException, IOException {
         cluster = new Coordinators(folder, 1);
+        issued = new TokenRegistry(folder.resolve("tokens"));
         key = new ECKeyGenerator(Curve.P_256).generate();
         provider = Javalin.start(settings -> {
             settings.jetty.host = "127.0.0.1";
@@ -70,16 +75,15 @@ class TokensTest {
     }
 
     private void configure(boolean namesAreVerified, Map<String, String> subjects) {
+        configure("larkspur", "*@bank.example", namesAreVerified, subjects);
+    }
+
+    private void configure(String client, String analysts, boolean namesAreVerified, Map<String, String> subjects) {
         Coordinators.Node leader = cluster.leader();
         tokens = new IdTokens(
                 List.of(new OpenIdProvider(
-                        URI.create(issuer),
-                        "larkspur",
-                        "email",
-                        List.of("*@bank.example"),
-                        namesAreVerified,
-                        subjects)),
-                new SubjectBindings(leader.ledger, leader.jobs::confirmLead));
+                        URI.create(issuer), client, "email", List.of(analysts), namesAreVerified, subjects)),
+                new SubjectBindings(leader.ledger, leader.jobs::confirmLead, issued));
     }
 
     @AfterEach
@@ -127,11 +131,44 @@ class TokensTest {
         Analyst ada = cluster.leader().ada();
         String job = ada.submit("{'script': 'hold'}");
         CompletableFuture<Analyst.Reply> waiting =
-                CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=4"));
+                CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=600"));
         Thread.sleep(500);
         cluster.admit("eve");
 
         assertThat(waiting.get().status()).isEqualTo(401);
+    }
+
+    @Test
+    void aDownloadEndsWithItsToken() throws Exception {
+        Analyst ada = cluster.leader().ada();
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(ada.api() + "/v1/jobs/" + ada.complete(1, 10_000) + "/outputs/drawn"))
+                .header("Authorization", "Bearer " + ada.token())
+                .build();
+        try (InputStream cells = ada.http()
+                .send(request, HttpResponse.BodyHandlers.ofInputStream())
+                .body()) {
+            cluster.admit("eve");
+
+            assertThatThrownBy(cells::readAllBytes).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void aProviderOfAnyNamesGetsNoneThatIsInUseUnlessItIsGivenThatName() throws JOSEException, IOException {
+        cluster.admit("ada", ADA.name());
+        configure("larkspur", "*", false, Map.of());
+        assertRejected(claims().claim("email", "ada"), 403);
+        assertRejected(claims(), 403);
+        assertThat(tokens.ownerOf(signed(claims().claim("email", "zoe"), key))).isPresent();
+
+        configure("rival", "*", false, Map.of());
+        assertRejected(claims().audience("rival").claim("email", "zoe"), 403);
+
+        configure("larkspur", "ada", false, Map.of());
+        assertThat(tokens.ownerOf(signed(claims().claim("email", "ada"), key))).isPresent();
+        configure(false, Map.of());
+        assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
     }
 
     @Test
