@@ -31,6 +31,7 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
         if (last.isPresent()) {
             new VersionRule(archive, directory, restorer, settings).check(last.get(), next);
         }
+        new CopyRule(settings, directory).check(last, next);
         new CatalogLimit(settings.site(), directory).check(next);
         List<DatasetChange> changes = DatasetChange.between(last, next, directory, restorer);
         drops.check(changes);

@@ -17,12 +17,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.RowSource;
 import org.larkspur.site.source.SchemaFile;
+import org.larkspur.testing.KnownIssue;
 
 /** Versions in which every row differs, though only a few borrowers' values do. */
 class VersionRuleTest {
     private static final int ROWS = 3000;
+    private static final DatasetName CLEAN = new DatasetName("clean");
     private static final LongUnaryOperator SAME_KEYS = LongUnaryOperator.identity();
 
     private static long newKey(long row) {
@@ -90,6 +93,66 @@ class VersionRuleTest {
             publish(store, Disks.rows(LongStream.range(0, ROWS), key -> key < 9 ? 1 : 1 - key % 2));
             assertThat(store.current().version()).isNotEqualTo(before);
         }
+    }
+
+    @Test
+    void underApprovalsANewNameHidesNoCorrection() throws Exception {
+        try (SiteStore store = SiteStore.open(underApprovals(), Map.of(Disks.LOANS, table("a b", SAME_KEYS, 0)))) {
+            for (RowSource copy : List.of(
+                    table("a b", SAME_KEYS, 1),
+                    table("c a", VersionRuleTest::newKey, 49),
+                    Disks.rows(LongStream.range(1, ROWS), row -> Math.sin((double) (row * 'a' + 1))))) {
+                assertThatThrownBy(() -> store.publish(Map.of(CLEAN, copy)))
+                        .hasMessageContainingAll("TOO_FEW_ROWS", "column 'a' of dataset 'clean'", "'loans'");
+            }
+            store.publish(
+                    Map.of(CLEAN, table("a b", SAME_KEYS, 50), new DatasetName("same"), table("a", SAME_KEYS, 0)));
+            assertThat(store.current().tables()).hasSize(3);
+        }
+    }
+
+    @Test
+    void norDoesItInTheFirstVersion() {
+        assertThatThrownBy(() -> SiteStore.open(
+                                underApprovals(),
+                                Map.of(Disks.LOANS, table("a", SAME_KEYS, 0), CLEAN, table("a", SAME_KEYS, 1)))
+                        .close())
+                .hasMessageContaining("TOO_FEW_ROWS");
+    }
+
+    @Test
+    void twoLabelsWithNearlyTheSameTotalAreNoCopies() throws Exception {
+        try (SiteStore store = SiteStore.open(
+                underApprovals(), Map.of(Disks.LOANS, Disks.rows(LongStream.range(0, ROWS), key -> key % 2)))) {
+            store.publish(Map.of(CLEAN, Disks.rows(LongStream.range(0, ROWS), key -> key < 2 ? 1 : 1 - key % 2)));
+            assertThat(store.current().tables()).hasSize(2);
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K32: a near copy of a dataset passes if its columns are renamed too",
+            symptom = "to raise a throwable")
+    void newNamesForTheColumnsHideNoCopy() throws Exception {
+        RowSource renamed = Disks.rows(LongStream.range(1, ROWS), row -> Math.sin((double) (row * 'c' + 1)));
+        try (SiteStore store = SiteStore.open(underApprovals(), Map.of(Disks.LOANS, table("c", SAME_KEYS, 0)))) {
+            assertThatThrownBy(() -> store.publish(Map.of(CLEAN, renamed))).hasMessageContaining("TOO_FEW_ROWS");
+        }
+    }
+
+    private StoreSettings underApprovals() throws IOException {
+        Disks disks = new Disks(root);
+        StoreSettings open = disks.settings(Duration.ZERO);
+        return new StoreSettings(
+                open.site(),
+                disks.state(),
+                disks.marks(),
+                open.siteSecret(),
+                open.siteSecret(),
+                open.threshold(),
+                Duration.ZERO,
+                List.of(),
+                () -> true);
     }
 
     private static void publish(SiteStore store, RowSource loans) throws IOException {
