@@ -220,3 +220,7 @@ def test_a_revoked_site_is_cut_off_and_comes_back_with_a_new_key(tmp_path, acces
         enrol(tmp_path, "site", SITE)
         with node("site", tmp_path / "site.json"):
             eventually(lambda: doctor().returncode == 0, 180, "the site's return")
+
+            larkspur("authority", "revoke", ca, tmp_path / HUB / "etc/larkspur/keys/cert.pem")
+            (ca / "revoked.pem").replace(keys / "revoked.pem")  # Only the site is told.
+            eventually(lambda: re.search(f"FAILED.*{SITE}", doctor().stdout), 180, "the site to leave a revoked coordinator")

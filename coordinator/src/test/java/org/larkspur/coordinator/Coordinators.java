@@ -134,6 +134,19 @@ public final class Coordinators implements AutoCloseable {
                         .toList());
     }
 
+    public void letTheLenderPublish() {
+        lenderHealth = new SiteHealth(
+                LENDER,
+                true,
+                Duration.ZERO,
+                Optional.of(new DataVersion("v2")),
+                SiteRates.ASSUMED,
+                0,
+                0,
+                0,
+                Optional.empty());
+    }
+
     public void forgetTheLender() {
         lenderHealth = new SiteHealth(
                 LENDER, false, Duration.ZERO, Optional.empty(), SiteRates.ASSUMED, 0, 0, 0, Optional.empty());

@@ -60,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
                     authenticator,
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
-            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs)::repeat));
+            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs, sites)::repeat));
             route(settings.routes, authenticator, new OperatorRoutes(jobs, sites));
             settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());

@@ -3,16 +3,19 @@ package org.larkspur.coordinator.api;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.JobRequest;
 import org.larkspur.coordinator.jobs.JobStatus;
 import org.larkspur.coordinator.jobs.Jobs;
 
 /** Runs a job that has ended once more, on the versions that it pinned. */
-record RepeatRoute(Jobs jobs) {
+record RepeatRoute(Jobs jobs, Sites sites) {
     void repeat(AnalystId analyst, Context http) throws IOException, InterruptedException {
         String requestId =
                 JobBody.requestId(ApiJson.MAPPER.createObjectNode().put("request_id", http.queryParam("request_id")));
@@ -20,6 +23,9 @@ record RepeatRoute(Jobs jobs) {
         JobStatus first = JobRoutes.found(jobs.status(analyst, id, Duration.ZERO));
         if (!first.job().hasEnded()) {
             throw Rejection.notEnded();
+        }
+        if (first.report().error() != null && first.report().error().code().equals(ErrorCode.CANCELLED.name())) {
+            requireCurrent(first.report().versions());
         }
         JobRequest request = jobs.documents().request(id);
         Submission asked = request.submission();
@@ -32,5 +38,19 @@ record RepeatRoute(Jobs jobs) {
             asked = new Submission(analyst, asked.script(), asked.args(), asked.sites(), repeat);
         }
         JobRoutes.accepted(http, jobs.submit(new JobRequest(asked, request.options()), requestId));
+    }
+
+    /** Otherwise an analyst could begin any number of jobs at no cost, and choose later which to put to last month's rows. */
+    private void requireCurrent(Map<String, String> pinned) {
+        jobs.checkLead();
+        for (SiteHealth site : sites.health().get()) {
+            String own = pinned.get(site.site().name());
+            if (own != null
+                    && site.version()
+                            .filter(current -> current.name().equals(own))
+                            .isEmpty()) {
+                throw Repeat.impossible("it was cancelled, and " + site.site() + " no longer announces that version");
+            }
+        }
     }
 }

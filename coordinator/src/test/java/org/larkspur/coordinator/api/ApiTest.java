@@ -238,6 +238,20 @@ class ApiTest {
     }
 
     @Test
+    void aCancelledJobIsRepeatedOnlyOnTheCurrentVersions() {
+        String held = ada.submit("{'script': 'hold'}");
+        await().until(() -> ada.job(held).path("versions").has("lender-01"));
+        ada.delete("/v1/jobs/" + held);
+        String done = ada.complete(1, 1);
+        assertThat(ada.post("/v1/jobs/" + held + "/repeat", "").status()).isEqualTo(202);
+
+        cluster.letTheLenderPublish();
+
+        assertThat(ada.post("/v1/jobs/" + held + "/repeat", "").errorCode()).isEqualTo("VERSION_UNAVAILABLE");
+        assertThat(ada.post("/v1/jobs/" + done + "/repeat", "").status()).isEqualTo(202);
+    }
+
+    @Test
     void aBurstRunsAllAtOnceAndItsLongPollsBlockNobody() throws Exception {
         // The first poll must outlast the whole burst's arrival, and all that follows.
         Duration poll = Duration.ofMinutes(10);
