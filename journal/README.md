@@ -863,3 +863,12 @@ One entry for each bug, under its id.
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
+| [3100](3100-I5-an-average-among-names.md) | I5: a line `Average` among names became a loan |
+| [3101](3101-I4-I7-K2-K16-what-no-file-shows.md) | I4, I7, K2 and K16: four misreads that no file shows |
+| [3102](3102-K35-a-revocation-came-late-or-was-undone.md) | K35: a revocation came late, missed renewals, or was undone |
+| [3103](3103-K35-tokens-and-names.md) | K35: tokens lasted for ever, requests outlived them, and a provider could take their names |
+| [3104](3104-K32-a-near-copy-under-another-name.md) | K32: a near copy of a dataset under another name gave a borrower away |
+| [3105](3105-K37-what-an-erasure-leaves.md) | K37: a cancelled job ran on an old version, and an erasure leaves a key |
+| [3106](3106-K31-rows-are-not-people.md) | K31: the rules count rows, and not people |
+| [3107](3107-K36-what-operators-and-disks-show.md) | K36: what operators, backups and health pages show |
+| [3108](3108-K29-K30-K34-parties-that-lie.md) | K29, K30 and K34: a coordinator or a member that lies |
