@@ -872,3 +872,5 @@ One entry for each bug, under its id.
 | [3106](3106-K31-rows-are-not-people.md) | K31: the rules count rows, and not people |
 | [3107](3107-K36-what-operators-and-disks-show.md) | K36: what operators, backups and health pages show |
 | [3108](3108-K29-K30-K34-parties-that-lie.md) | K29, K30 and K34: a coordinator or a member that lies |
+| [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
+| [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |

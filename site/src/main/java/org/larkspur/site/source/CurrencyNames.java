@@ -44,6 +44,7 @@ final class CurrencyNames {
     /** Whether a cell's unit is a way to write its column's, as $ is for CAD. */
     static boolean mayMean(String written, String unit) {
         return codeOf(written).equals(codeOf(unit))
+                || (unit.equals(Currencies.DURATION) && written.matches("days?"))
                 || (CODES.contains(unit)
                         && SIGNS_BY_CODE
                                 .computeIfAbsent(unit, CurrencyNames::signsOf)

@@ -55,8 +55,10 @@ final class ParquetReader extends FormatReader {
     private final String table;
     private final List<String> header = new ArrayList<>();
     private final Map<String, Stored> stored = new HashMap<>();
-    private final Set<String> oddPeriods = new HashSet<>();
     private final Set<String> durations = new HashSet<>();
+
+    /** By column, what it has that cannot be read, and what to do. */
+    private final Map<String, String> obstacles = new HashMap<>();
 
     ParquetReader(Path file, Format format, ColumnNames names) throws IOException {
         this.file = file;
@@ -189,10 +191,9 @@ final class ParquetReader extends FormatReader {
     @Override
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         for (Field field : fields) {
-            if (oddPeriods.contains(field.name())) {
-                throw new ImportException(
-                        "column '%s' has periods other than calendar days, months, quarters or years. Write it as dates, or put it under 'skip'"
-                                .formatted(field.name()));
+            if (obstacles.containsKey(field.name())) {
+                throw new ImportException("column '%s' has %s, or put it under 'skip'"
+                        .formatted(field.name(), obstacles.get(field.name())));
             }
         }
         boolean keyed = hasKeys();
@@ -253,6 +254,8 @@ final class ParquetReader extends FormatReader {
                         if (stored.get(name).type.equals("BIGINT")) {
                             frame.meaningOf(fields.get(at).name).ifPresent(meaning -> interpret(name, meaning));
                         }
+                        frame.obstacleIn(fields.get(at).name, stored.get(name).type)
+                                .ifPresent(obstacle -> obstacles.put(name, obstacle));
                     }
                 }
             }
@@ -267,7 +270,7 @@ final class ParquetReader extends FormatReader {
 
     private void interpret(String name, FrameMetadata.Meaning meaning) {
         if (meaning.expression() == null) {
-            oddPeriods.add(name);
+            obstacles.put(name, "periods other than calendar days, months, quarters or years. Write it as dates");
         } else {
             if (meaning.isDuration()) {
                 durations.add(name);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -119,7 +120,7 @@ final class PartsReader extends FormatReader {
 
     @Override
     Set<String> durations() {
-        return parts.getFirst().reader.durations();
+        return parts.stream().flatMap(part -> part.reader.durations().stream()).collect(Collectors.toSet());
     }
 
     @Override
@@ -146,12 +147,20 @@ final class PartsReader extends FormatReader {
         boolean keyed = hasKeys();
         long[] rows = {0};
         boolean mayHaveCopies = mayHaveCopies() && !Field.allObserve(fields);
+        Set<String> durations = durations();
         PartContents contents = new PartContents();
         for (Part part : parts) {
             PartContents.Digest digest = contents.begin(part.name);
+            int[] unitless = IntStream.range(0, fields.size())
+                    .filter(at -> !fields.get(at).observes()
+                            && durations.contains(fields.get(at).name())
+                            && !part.reader.durations().contains(fields.get(at).name()))
+                    .toArray();
             try {
-                requireDurationsAlike(part, fields);
                 read(part, fields, (key, cells, from) -> {
+                    for (int at : unitless) {
+                        requireEmpty(fields.get(at), cells[from + at]);
+                    }
                     if (mayHaveCopies) {
                         digest.add(cells, from, fields.size());
                     }
@@ -164,13 +173,11 @@ final class PartsReader extends FormatReader {
         contents.requireNoCopy();
     }
 
-    private void requireDurationsAlike(Part part, List<Field> fields) throws ImportException {
-        for (Field field : fields) {
-            if (part.reader.durations().contains(field.name()) != durations().contains(field.name())) {
-                throw new ImportException(
-                        "column '%s' has durations in only one of it and %s, so its units may differ. Write all the parts alike"
-                                .formatted(field.name(), parts.getFirst().name));
-            }
+    private static void requireEmpty(Field field, double cell) throws ImportException {
+        if (!Double.isNaN(cell)) {
+            throw new ImportException(
+                    "column '%s' has durations in only some of the parts, so its units may differ. Write all the parts alike"
+                            .formatted(field.name()));
         }
     }
 

@@ -158,10 +158,10 @@ record TableAppender(
                 .findFirst();
     }
 
-    private static Map<String, String> currenciesOf(Part served, Part added) throws ImportException {
+    private Map<String, String> currenciesOf(Part served, Part added) throws ImportException {
         Currencies units = new Currencies();
-        Optional<String> conflict = units.conflictWith("the site", served.currencies())
-                .or(() -> units.conflictWith("the new rows", added.currencies()));
+        Optional<String> conflict = units.conflictWith("the site", unitsOf(served, added))
+                .or(() -> units.conflictWith("the new rows", unitsOf(added, served)));
         if (conflict.isPresent()) {
             throw new ImportException(
                     "%s. Convert the new rows or, to change or name the unit, %s".formatted(conflict.get(), WHOLE));
@@ -169,6 +169,17 @@ record TableAppender(
         Map<String, String> currencies = new HashMap<>(served.currencies());
         currencies.putAll(added.currencies());
         return currencies;
+    }
+
+    /** A column that is empty, and names no unit, has the other part's. */
+    private Map<String, String> unitsOf(Part part, Part other) {
+        SegmentedTable table = directory.table(part.table());
+        Map<String, String> units = new HashMap<>(other.currencies());
+        units.keySet()
+                .removeIf(column ->
+                        table.statistics(table.schema().names().indexOf(column)).nonFinite() < table.rows());
+        units.putAll(part.currencies());
+        return units;
     }
 
     /**

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPOutputStream;
@@ -100,6 +101,36 @@ class RecordedByTheFormatTest {
         assertThat(Export.in(folder).rows().get(1000L))
                 .as("the first key's row")
                 .containsExactly(30.0);
+    }
+
+    @Test
+    void aPartWithoutAnyDurationNeedsNoUnit() throws IOException {
+        Path parts =
+                write(folder.resolve("loans/part-1.csv"), "key,delay\n1,\n").getParent();
+        Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), parts.resolve("part-2.parquet"));
+        assertThat(Export.in(folder).rows()).hasSizeGreaterThan(1).containsEntry(1L, List.of(Double.NaN));
+        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies()).containsEntry("delay", "elapsed days");
+    }
+
+    @Test
+    void theIntervalsOfSparkAreDaysOrAreNamed() throws Exception {
+        String note = """
+                , KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{"type": "struct", "fields": [
+                {"name": "a", "type": "interval day"}, {"name": "b", "type": "interval hour to second"},
+                {"name": "c", "type": "long"}, {"name": "d", "type": "interval year"}]}'}""";
+        parquet(folder.resolve("loans.parquet"), "SELECT 172800000000 a, -43200000000 b, 86400000000 c", note);
+        assertThat(Export.in(folder).rows().values()).containsExactly(List.of(2.0, -0.5, 864e8));
+
+        parquet(folder.resolve("loans.parquet"), "SELECT 24 d", note);
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("column 'd' has intervals of years");
+    }
+
+    @Test
+    void theDurationsOfFastparquetAreNotCalledDamage() throws IOException {
+        Files.copy(
+                Path.of("src/test/resources/parquet/fastparquet-durations.parquet"), folder.resolve("loans.parquet"));
+        assertThatThrownBy(() -> Export.in(folder))
+                .hasMessageContaining("column 'delay' has durations stored as times");
     }
 
     /** By pyarrow. The nearest such float to 9999 is 10000. */

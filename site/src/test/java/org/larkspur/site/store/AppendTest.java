@@ -234,6 +234,20 @@ class AppendTest {
             Path days = csv("key,delay", 0, 100, "%d,1");
             Files.writeString(days.resolve("loans.format.json"), "{\"units\": {\"delay\": \"elapsed days\"}}");
             assertThat(store.append(days).summary()).contains("100 added");
+            assertThat(store.append(csv("key,delay", 300, 400, "%d,30 days")).summary())
+                    .contains("100 added");
+        }
+    }
+
+    @Test
+    void anEmptyColumnHasNoUnitToConflictWithDays() throws IOException {
+        Path durations = Files.createDirectory(disks.root().resolve("durations"));
+        Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), durations.resolve("loans.parquet"));
+        try (SiteStore store = open(csv("key,delay", 0, 100, "%d,"))) {
+            store.append(durations);
+            assertThat(store.append(csv("key,delay", 300, 400, "%d,")).summary())
+                    .contains("100 added");
+            assertRefused(store, csv("key,delay", 200, 300, "%d,5"), "is in elapsed days at the site");
         }
     }
 
