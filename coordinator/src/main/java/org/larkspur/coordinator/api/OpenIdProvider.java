@@ -41,9 +41,8 @@ public record OpenIdProvider(
 
     /** Whether the operator has given it this very name, or the whole domain of this address. */
     boolean isGiven(String name) {
-        return subjects.containsKey(name)
-                || analysts.stream()
-                        .anyMatch(listed -> listed.equals(name) || (listed.contains("@") && matches(listed, name)));
+        return analysts.stream()
+                .anyMatch(listed -> listed.equals(name) || (listed.contains("@") && matches(listed, name)));
     }
 
     private static boolean matches(String listed, String name) {

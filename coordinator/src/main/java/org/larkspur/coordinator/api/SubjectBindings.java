@@ -45,7 +45,7 @@ final class SubjectBindings {
         LeaderTerm term = lead.get();
         synchronized (this) {
             byte[] bound = boundUnder(key);
-            if (bound == null && !provider.isGiven(name) && isHeldOtherwise(name)) {
+            if (bound == null && !provider.subjects().containsKey(name) && isHeldOtherwise(provider, name, wanted)) {
                 throw taken(provider, name, subject);
             }
             if (bound == null || provider.subjects().containsKey(name)) {
@@ -56,9 +56,14 @@ final class SubjectBindings {
         }
     }
 
-    private boolean isHeldOtherwise(String name) {
-        return issued.mayName(name)
-                || !ledger.valuesWithPrefix("subjects/" + name + " ").isEmpty();
+    /** By an issued token, or by an account that signed in at another provider or through another client. */
+    private boolean isHeldOtherwise(OpenIdProvider provider, String name, byte[] subject) {
+        String anywhere = "subjects/" + name + " ";
+        if (ledger.valuesWithPrefix(anywhere).isEmpty()) {
+            return !provider.isGiven(name) && issued.mayName(name);
+        }
+        return ledger.valuesWithPrefix(anywhere + provider.issuer() + " ").values().stream()
+                .noneMatch(bound -> Arrays.equals(bound, subject));
     }
 
     private byte[] boundUnder(String key) {

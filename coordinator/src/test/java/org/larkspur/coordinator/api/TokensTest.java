@@ -127,6 +127,15 @@ class TokensTest {
     }
 
     @Test
+    void aNameStaysWithItsAccountUnderANewClientId() throws JOSEException {
+        assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
+        configure("renewed", "*@bank.example", false, Map.of());
+
+        assertRejected(claims().audience("renewed").subject("18"), 403);
+        assertThat(tokens.ownerOf(signed(claims().audience("renewed"), key))).contains(ADA);
+    }
+
+    @Test
     void aWaitThatOutlastsItsTokenGetsNoAnswer() throws Exception {
         Analyst ada = cluster.leader().ada();
         String job = ada.submit("{'script': 'hold'}");
