@@ -11,6 +11,8 @@
 Nodes take the union of lists, and not the highest number. An authority whose folder was restored could number a shorter list higher.
 Naming the key in the list was turned down, since Python's OpenSSL compares only serial numbers.
 
+Our first record wrote each copy through one draft file, so two `enrol sign` commands at once could fail. A trial on a cluster found that.
+
 **Cost.** Any revocation restarts every site once, which empties its caches. A mistaken one cannot be taken back, so that node needs a new key.
 
 **What is left.** Certificates from before this release are covered only once they are copied into `issued`. An analyst's client has no state, and whoever can put back its list can replace `ca.pem` too.

@@ -10,11 +10,18 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
+import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
@@ -155,6 +162,23 @@ class EnrolmentTest {
         Files.delete(keys.resolve("key.pem"));
         Invocation.of("enrol", "request", "bank", "--keys", keys).succeeded();
         sign("bank").succeeded();
+    }
+
+    @Test
+    void requestsThatAreSignedAtTheSameTimeAreAllOnRecord() throws Exception {
+        Authority signer = Authority.load(authority);
+        SigningRequest asked = SigningRequest.read(request);
+        Callable<Path> signing = () -> {
+            Path out = Files.createTempDirectory(scratch, "signed");
+            signer.enrol(asked, new Identity("bank", Role.SITE), List.of(), authority, out);
+            return out;
+        };
+        try (ExecutorService shells = Executors.newCachedThreadPool()) {
+            for (Future<Path> signed : shells.invokeAll(Collections.nCopies(16, signing))) {
+                assertThat(signed.get().resolve("cert.pem")).exists();
+            }
+        }
+        assertThat(authority.resolve("issued").toFile().list()).hasSize(16);
     }
 
     private Invocation sign(String name) {

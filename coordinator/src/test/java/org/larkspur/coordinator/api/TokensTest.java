@@ -172,7 +172,7 @@ class TokensTest {
         assertThat(tokens.ownerOf(signed(claims().claim("email", "zoe"), key))).isPresent();
 
         configure("rival", "*", false, Map.of());
-        assertRejected(claims().audience("rival").claim("email", "zoe"), 403);
+        assertRejected(claims().audience("rival").subject("18").claim("email", "zoe"), 403);
 
         configure("larkspur", "ada", false, Map.of());
         assertThat(tokens.ownerOf(signed(claims().claim("email", "ada"), key))).isPresent();

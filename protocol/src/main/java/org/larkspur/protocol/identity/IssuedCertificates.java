@@ -20,9 +20,10 @@ final class IssuedCertificates {
     }
 
     void add(X509Certificate certificate) throws IOException {
-        Path draft = folder.resolve(".draft");
+        String serial = certificate.getSerialNumber().toString(16);
+        Path draft = folder.resolve(serial + ".draft");
         Pem.write(draft, certificate);
-        Durable.move(draft, folder.resolve(certificate.getSerialNumber().toString(16) + ".pem"));
+        Durable.move(draft, folder.resolve(serial + ".pem"));
     }
 
     List<X509Certificate> withKey(PublicKey key) throws IOException {
