@@ -869,3 +869,14 @@ One entry for each bug, under its id.
 | [3303](3303-T30-waiting-publications-blocked-health.md) | T30: Four waiting publications blocked a site's health check |
 | [3304](3304-T31-slow-scripts-held-up-the-survey.md) | T31: Slow scripts held up the handling of an outage |
 | [3305](3305-K38-K44-K48-H26-leads-that-were-checked.md) | K38, K44, K48 and H26: leads that were checked, and changed no code |
+| [3100](3100-I5-an-average-among-names.md) | I5: a line `Average` among names became a loan |
+| [3101](3101-I4-I7-K2-K16-what-no-file-shows.md) | I4, I7, K2 and K16: four misreads that no file shows |
+| [3102](3102-K35-a-revocation-came-late-or-was-undone.md) | K35: a revocation came late, missed renewals, or was undone |
+| [3103](3103-K35-tokens-and-names.md) | K35: tokens lasted for ever, requests outlived them, and a provider could take their names |
+| [3104](3104-K32-a-near-copy-under-another-name.md) | K32: a near copy of a dataset under another name gave a borrower away |
+| [3105](3105-K37-what-an-erasure-leaves.md) | K37: a cancelled job ran on an old version, and an erasure leaves a key |
+| [3106](3106-K31-rows-are-not-people.md) | K31: the rules count rows, and not people |
+| [3107](3107-K36-what-operators-and-disks-show.md) | K36: what operators, backups and health pages show |
+| [3108](3108-K29-K30-K34-parties-that-lie.md) | K29, K30 and K34: a coordinator or a member that lies |
+| [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
+| [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |

@@ -10,15 +10,23 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
+import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 import org.larkspur.protocol.identity.Role;
 import org.larkspur.protocol.identity.SigningRequest;
+import org.larkspur.protocol.identity.Trust;
 import org.larkspur.testing.Syncs;
 
 class EnrolmentTest {
@@ -109,11 +117,11 @@ class EnrolmentTest {
         Invocation.of("token", "issue", file, "nevada").succeeded();
         assertThat(file)
                 .content()
-                .matches("[0-9a-f]{64} ada\n[0-9a-f]{64} nevada\n")
+                .matches("[0-9a-f]{64} ada \\S+\n[0-9a-f]{64} nevada \\S+\n")
                 .doesNotContain(token);
 
         Invocation.of("token", "revoke", file, "ada").succeeded();
-        assertThat(file).content().matches("[0-9a-f]{64} nevada\n");
+        assertThat(file).content().matches("[0-9a-f]{64} nevada \\S+\n");
         Invocation.of("token", "revoke", file, "ada").failed(Exit.FAILED, "no token");
     }
 
@@ -135,6 +143,42 @@ class EnrolmentTest {
         Duration term =
                 Duration.between(credentials.certificate().getNotBefore().toInstant(), end);
         assertThat(credentials.authority().getNotAfter().toInstant()).isAfter(end.plus(term.multipliedBy(3)));
+    }
+
+    @Test
+    void aRevocationCoversEveryCertificateOfTheKeyAndNoOther() throws IOException {
+        sign("bank").succeeded();
+        Credentials first = Credentials.load(keys);
+        sign("bank").succeeded();
+        Invocation.of("authority", "revoke", authority, keys.resolve("cert.pem"))
+                .succeeded();
+
+        assertThat(Trust.load(authority.resolve("ca.pem")).revoked())
+                .containsOnly(
+                        first.certificate().getSerialNumber(),
+                        Credentials.load(keys).certificate().getSerialNumber());
+        sign("bank").failed(Exit.FAILED, "has been revoked");
+
+        Files.delete(keys.resolve("key.pem"));
+        Invocation.of("enrol", "request", "bank", "--keys", keys).succeeded();
+        sign("bank").succeeded();
+    }
+
+    @Test
+    void requestsThatAreSignedAtTheSameTimeAreAllOnRecord() throws Exception {
+        Authority signer = Authority.load(authority);
+        SigningRequest asked = SigningRequest.read(request);
+        Callable<Path> signing = () -> {
+            Path out = Files.createTempDirectory(scratch, "signed");
+            signer.enrol(asked, new Identity("bank", Role.SITE), List.of(), authority, out);
+            return out;
+        };
+        try (ExecutorService shells = Executors.newCachedThreadPool()) {
+            for (Future<Path> signed : shells.invokeAll(Collections.nCopies(16, signing))) {
+                assertThat(signed.get().resolve("cert.pem")).exists();
+            }
+        }
+        assertThat(authority.resolve("issued").toFile().list()).hasSize(16);
     }
 
     private Invocation sign(String name) {
