@@ -7,8 +7,6 @@
 **Fix.** `ServedJobs` keeps up to 20,000 such notes, and tries them again at each tick. A publication needs room on the same disk, so they are written by the time that they matter. It costs nothing on a disk with room.
 
 A site that restarted while the disk was still full forgot them. Holding each job until its note is written would turn a full mark disk into an outage of every job.
-So a note that fails deletes the empty file `all-jobs-noted`, which a full disk allows. A site that starts without that file reads its jobs back from the boundary log (`LoggedJob`).
-
-**Cost.** Such a start, and the first after an upgrade, reads the part of the log that is not archived. That was not timed on a large log.
+So a site now reads its jobs back from the boundary log when it starts ([3306](3306-T32-an-old-mark-disk-ended-all-repeats.md)).
 
 **Tests.** `OldVersionsTest.aJobThatBeganOnAFullDiskIsNotedOnceThereIsRoom`, and the one after it.

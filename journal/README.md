@@ -880,3 +880,5 @@ One entry for each bug, under its id.
 | [3108](3108-K29-K30-K34-parties-that-lie.md) | K29, K30 and K34: a coordinator or a member that lies |
 | [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
 | [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |
+| [3306](3306-T32-an-old-mark-disk-ended-all-repeats.md) | T32: After an old or empty mark disk, no job on a kept version could be repeated |
+| [3307](3307-T33-a-repeat-waited-for-a-site-that-it-did-not-need.md) | T33: A queued repeat waited for a site that it did not need |

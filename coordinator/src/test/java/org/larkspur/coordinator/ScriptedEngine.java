@@ -48,6 +48,9 @@ import org.larkspur.planner.cost.Estimate;
 public final class ScriptedEngine implements Engine {
     public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
 
+    /** It holds every dataset, and is never missing. */
+    public static final SiteId NEARBY = new SiteId("nearby");
+
     public final AtomicInteger planned = new AtomicInteger();
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();
@@ -159,7 +162,7 @@ public final class ScriptedEngine implements Engine {
 
     @Override
     public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
-        return datasets.isEmpty() ? Availability.AVAILABLE : remote;
+        return datasets.isEmpty() || named.equals(Set.of(NEARBY)) ? Availability.AVAILABLE : remote;
     }
 
     @Override

@@ -164,6 +164,24 @@ class OldVersionsTest {
         }
     }
 
+    @Test
+    void norIfTheSiteIsGivenAnOlderDiskForItsNotes(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            world.ask(world.open("earlier", LOANS), firstColumnOf(LOANS));
+            Path notes = world.lender1.root.resolve("marks/served-jobs");
+            FolderImage older = FolderImage.of(notes);
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            world.kill(world.lender1);
+
+            older.restore(notes);
+            world.restart(world.lender1);
+            world.advance(1);
+            world.lender1.publish(LOANS, 1);
+
+            assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
+        }
+    }
+
     /** Such a release left only the line in the boundary log, which named no sites. */
     @Test
     void aJobOfAReleaseThatKeptNoNotesCanBeRepeated(@TempDir Path root) throws Exception {

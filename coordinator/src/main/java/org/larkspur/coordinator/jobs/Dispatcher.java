@@ -218,7 +218,7 @@ final class Dispatcher {
 
     private void rearrange() {
         Map<JobId, Availability> surveyed =
-                outages.survey(jobsIfAnyWaits(), id -> attempt(id).flatMap(Attempt::knownDatasets));
+                outages.survey(jobsIfAnyWaits(), id -> attempt(id).flatMap(Attempt::knownNeeds));
         outages.failuresOf(neverStarted(surveyed.keySet())).forEach(this::failTogether);
         synchronized (this) {
             queue.note(surveyed);

@@ -35,9 +35,12 @@ final class OutageWatch {
     private final Engine engine;
     private final Map<JobId, Need> needs = new HashMap<>();
 
+    /** The datasets of a job's attempt, which may be more than its script was expected to read, and the sites that it has pinned, if any. */
+    record Known(Set<DatasetName> datasets, Set<SiteId> pinned) {}
+
     private record Need(Set<SiteId> named, Set<DatasetName> datasets, boolean isRepeat) {
-        Need reading(Set<DatasetName> others) {
-            return new Need(named, others, isRepeat);
+        Need given(Known known) {
+            return new Need(known.pinned.isEmpty() ? named : known.pinned, known.datasets, isRepeat);
         }
     }
 
@@ -48,8 +51,8 @@ final class OutageWatch {
     }
 
     /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held. It may leave some jobs for the next call.
-     * @param known the datasets of a job's attempt, which may be more than its script was expected to read */
-    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Set<DatasetName>>> known) {
+     */
+    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Known>> known) {
         Map<JobId, Availability> found = new HashMap<>();
         if (jobs.isEmpty() || !engine.hasOutage()) {
             needs.clear();
@@ -67,18 +70,27 @@ final class OutageWatch {
                     if (nanos.getAsLong() - began >= MOST_TIME_FOR_SCRIPTS.toNanos()) {
                         continue;
                     }
-                    Submission submission = documents.request(job).submission();
-                    needs.put(
-                            job,
-                            new Need(submission.sites(), engine.datasets(submission), submission.repeats() != null));
+                    needs.put(job, needOf(documents.request(job).submission()));
                 }
-                Need now = known.apply(job).map(needs.get(job)::reading).orElse(needs.get(job));
+                Need now = known.apply(job).map(needs.get(job)::given).orElse(needs.get(job));
                 found.put(job, asked.computeIfAbsent(now, need -> engine.availability(need.named, need.datasets)));
             } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }
         }
         return found;
+    }
+
+    /** A repeat has its first run's sites, whoever holds its datasets by now. */
+    private Need needOf(Submission job) {
+        Set<DatasetName> datasets = job.repeatedDatasets().orElseGet(() -> engine.datasets(job));
+        return job.repeats() == null
+                ? new Need(job.sites(), datasets, false)
+                : new Need(sitesOf(job.repeats().versions()), datasets, true);
+    }
+
+    static Set<SiteId> sitesOf(Map<String, String> versions) {
+        return versions.keySet().stream().map(SiteId::new).collect(Collectors.toSet());
     }
 
     /** Of surveyed jobs that have pinned nothing, those that would fail at once, by their errors. A repeat has its first run's sites. */

@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,12 +22,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.Repeat;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.ScriptedEngine;
+import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.ledger.Retention;
 
@@ -314,6 +322,34 @@ class JobLimitsTest {
             assertThat(ada.post("/v1/jobs", "{'script': 'draw', 'request_id': 'r'}")
                             .status())
                     .isEqualTo(409);
+        }
+    }
+
+    @Test
+    void aRepeatOrAPinnedJobDoesNotWaitForASiteThatHasPublishedItsDatasetSince() throws Exception {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Jobs jobs = cluster.leader().jobs;
+            JobId pinned = new JobId(cluster.leader().ada().submit("{'script': 'hold', 'args': {'remote': 1}}"));
+            Repeat first = new Repeat(
+                    pinned.name(), new TreeMap<>(Map.of(ScriptedEngine.NEARBY.name(), "v1")), List.of("remote"));
+            JobId repeat = jobs.submit(
+                    new JobRequest(
+                            new Submission(
+                                    new AnalystId("ada"),
+                                    "hold",
+                                    new TreeMap<>(Map.of("remote", 1L)),
+                                    new TreeSet<>(),
+                                    first),
+                            RunOptions.DEFAULT),
+                    null);
+            OutageWatch.Known known =
+                    new OutageWatch.Known(Set.of(new DatasetName("remote")), Set.of(ScriptedEngine.NEARBY));
+            cluster.engine.remote = Availability.DELAYED;
+
+            Map<JobId, Availability> found = new OutageWatch(jobs.documents(), cluster.engine, () -> 0)
+                    .survey(Set.of(pinned, repeat), job -> Optional.of(known).filter(_ -> job.equals(pinned)));
+
+            assertThat(found).isEqualTo(Map.of(pinned, Availability.AVAILABLE, repeat, Availability.AVAILABLE));
         }
     }
 

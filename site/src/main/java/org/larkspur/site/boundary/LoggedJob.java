@@ -28,9 +28,14 @@ public record LoggedJob(
         JobId id, DataVersion version, AnalystId analyst, Subject script, Optional<List<SiteId>> sites) {
     private static final Logger LOG = LoggerFactory.getLogger(LoggedJob.class);
 
-    /** Of a log or an archive, the oldest first. A segment that cannot be read costs only the repeats of its jobs, and so does not stop the site. */
-    public static Stream<LoggedJob> allIn(Path logFolder) throws IOException {
-        return new LogFolder(logFolder).files().stream().flatMap(segment -> ofSegment(segment).stream());
+    /** Of a log or an archive, the oldest first, from the segment that has that line. A segment that cannot be read costs only the repeats of its jobs, and so does not stop the site. */
+    public static Stream<LoggedJob> allIn(Path logFolder, long fromSeq) throws IOException {
+        LogFolder folder = new LogFolder(logFolder);
+        Path first = folder.file(
+                Optional.ofNullable(folder.firstSeqs().floor(fromSeq)).orElse(0L));
+        return folder.files().stream()
+                .filter(segment -> segment.compareTo(first) >= 0)
+                .flatMap(segment -> ofSegment(segment).stream());
     }
 
     private static List<LoggedJob> ofSegment(Path segment) {

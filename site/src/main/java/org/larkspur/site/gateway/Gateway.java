@@ -73,7 +73,7 @@ public final class Gateway implements AutoCloseable {
                 new LedgerWitness(markFolder),
                 new LastLeaderClock(clock));
         ServedJobs served = new ServedJobs(markFolder);
-        served.catchUp(log.folder(), store.versions());
+        served.catchUp(log, store.versions());
         this.attempts =
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.ledger()
@@ -145,6 +145,7 @@ public final class Gateway implements AutoCloseable {
         }
         clock.tick();
         attempts.served().retry();
+        attempts.served().logHasReached(log.head().seq());
         if (isConnected()) {
             admittedAt = clock.nanos();
         }

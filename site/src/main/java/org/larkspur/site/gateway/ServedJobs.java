@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -17,12 +20,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LoggedJob;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.OrphanedFiles;
@@ -38,6 +43,7 @@ public final class ServedJobs {
     private static final Logger LOG = LoggerFactory.getLogger(ServedJobs.class);
 
     private static final int MOST_UNWRITTEN = 20_000;
+    private static final int MOST_LINES_TO_READ_AGAIN = 50_000;
 
     /** A file system merges the syncs that come at once, so a burst of jobs does not wait for one after another. */
     private static final Executor SYNCERS = Executors.newFixedThreadPool(
@@ -53,8 +59,11 @@ public final class ServedJobs {
     private record Note(Path file, JobId job, String line) {}
 
     private final Path folder;
-    /** Is there until a line cannot be written. A file can be deleted even from a full disk. */
-    private final Path allWritten;
+    /** Names a line of the boundary log, up to which all jobs are noted. */
+    private final Path position;
+
+    private long notedUpTo;
+    private volatile boolean hasDroppedANote;
 
     private final Queue<Note> unwritten = new LinkedBlockingQueue<>(MOST_UNWRITTEN);
     private final AtomicBoolean retrying = new AtomicBoolean();
@@ -62,7 +71,7 @@ public final class ServedJobs {
 
     public ServedJobs(Path markFolder) {
         this.folder = markFolder.resolve("served-jobs");
-        this.allWritten = markFolder.resolve("all-jobs-noted");
+        this.position = markFolder.resolve("served-jobs-up-to");
     }
 
     void note(DataVersion version, AnalystId analyst, JobScript script, Job job) {
@@ -73,43 +82,69 @@ public final class ServedJobs {
         try {
             write(note);
         } catch (IOException e) {
+            boolean kept = unwritten.offer(note);
+            if (!kept) {
+                hasDroppedANote = true;
+            }
             LOG.warn(
-                    unwritten.offer(note)
+                    kept
                             ? "job {}: it cannot be noted for now: {}"
                             : "job {}: it cannot be repeated after the next publication: {}",
                     note.job(),
                     e.toString());
-            var _ = allWritten.toFile().delete();
         }
     }
 
-    /** If its sites are not known, it is served again with any. */
-    public void note(LoggedJob logged) {
-        JobScript script = JobScript.knownBy(Optional.of(logged.script().lineage()));
-        Job job = new Job(logged.id(), logged.sites().orElse(List.of()));
-        if (!has(logged.version(), logged.analyst(), script, job)) {
-            note(new Note(
-                    fileOf(logged.version(), logged.analyst(), script),
-                    job.id(),
-                    logged.sites().isPresent() ? job.line() : lineWithoutSites(job.id())));
-        }
-    }
-
-    /** For a site's start. If it stopped with lines unwritten, it finds their jobs in its boundary log. */
-    void catchUp(Path logFolder, Collection<DataVersion> versions) throws IOException {
-        if (Files.exists(allWritten)) {
-            return;
-        }
-        LoggedJob.allIn(logFolder)
-                .filter(job -> versions.contains(job.version()))
-                .forEach(this::note);
-        awaitSyncs();
-        try {
-            if (unwritten.isEmpty()) {
-                Files.createFile(allWritten);
+    /** Notes those that have no line yet. A job whose sites are not known is served again with any. */
+    public void noteAll(Stream<LoggedJob> jobs) {
+        Map<Path, Set<String>> present = new HashMap<>();
+        jobs.forEach(job -> {
+            Path file = fileOf(
+                    job.version(),
+                    job.analyst(),
+                    JobScript.knownBy(Optional.of(job.script().lineage())));
+            String line =
+                    job.sites().map(sites -> new Job(job.id(), sites).line()).orElse(lineWithoutSites(job.id()));
+            if (present.computeIfAbsent(
+                            file, _ -> new HashSet<>(textOf(file).lines().toList()))
+                    .add(line.strip())) {
+                note(new Note(file, job.id(), line));
             }
-        } catch (IOException e) {
-            LOG.debug("The boundary log will be read again at the next start", e);
+        });
+        awaitSyncs();
+    }
+
+    /** For a site's start. Its disk may have been full, or been replaced by an older or an empty one. */
+    void catchUp(BoundaryLog log, Collection<DataVersion> versions) throws IOException {
+        String stored = textOf(position);
+        notedUpTo = stored.matches("\\d{1,18}")
+                        && Long.parseLong(stored) <= log.head().seq()
+                ? Long.parseLong(stored)
+                : 0;
+        noteAll(LoggedJob.allIn(log.folder(), notedUpTo).filter(job -> versions.contains(job.version())));
+    }
+
+    /** Now and then spares the next start the log up to this line. A job is noted before it is logged. Waits for no disk. */
+    void logHasReached(long seq) {
+        if (seq - notedUpTo >= MOST_LINES_TO_READ_AGAIN && unwritten.isEmpty() && !hasDroppedANote) {
+            notedUpTo = seq;
+            SYNCERS.execute(() -> {
+                awaitSyncs();
+                try {
+                    Durable.write(position, Long.toString(seq).getBytes(StandardCharsets.US_ASCII));
+                } catch (IOException e) {
+                    LOG.debug("The next start will read more of the boundary log", e);
+                }
+            });
+        }
+    }
+
+    /** Empty if it cannot be read. */
+    private static String textOf(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            return "";
         }
     }
 
@@ -148,7 +183,7 @@ public final class ServedJobs {
     }
 
     /** Likewise for every job. */
-    public void awaitSyncs() {
+    private void awaitSyncs() {
         syncing.values().forEach(CompletableFuture::join);
     }
 
@@ -162,12 +197,8 @@ public final class ServedJobs {
     }
 
     boolean has(DataVersion version, AnalystId analyst, JobScript script, Job job) {
-        try {
-            String lines = Files.readString(fileOf(version, analyst, script), StandardCharsets.ISO_8859_1);
-            return lines.contains(job.line()) || lines.contains(lineWithoutSites(job.id()));
-        } catch (IOException _) {
-            return false;
-        }
+        String lines = textOf(fileOf(version, analyst, script));
+        return lines.contains(job.line()) || lines.contains(lineWithoutSites(job.id()));
     }
 
     /** For a step of an attempt that the site has forgotten, which names neither the job that it repeats nor its sites. */

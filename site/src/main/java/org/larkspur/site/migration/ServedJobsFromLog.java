@@ -20,8 +20,8 @@ public final class ServedJobsFromLog {
         ServedJobs served = new ServedJobs(markFolder);
         for (Path folder : Stream.concat(archives.stream().filter(Files::isReadable), Stream.of(logFolder))
                 .toList()) {
-            LoggedJob.allIn(folder).takeWhile(job -> job.sites().isEmpty()).forEach(served::note);
+            served.noteAll(
+                    LoggedJob.allIn(folder, 0).takeWhile(job -> job.sites().isEmpty()));
         }
-        served.awaitSyncs();
     }
 }
