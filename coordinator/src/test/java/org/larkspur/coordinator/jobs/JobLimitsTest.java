@@ -357,8 +357,8 @@ class JobLimitsTest {
     void slowScriptsAreSurveyedAFewAtATime() throws IOException {
         try (Coordinators cluster = start(JobLimits.STANDARD)) {
             Analyst ada = cluster.leader().ada();
-            Set<JobId> jobs =
-                    Set.of(new JobId(ada.submit(HOLD)), new JobId(ada.submit(HOLD)), new JobId(ada.submit(HOLD)));
+            Set<JobId> jobs = Set.copyOf(
+                    Stream.generate(() -> new JobId(ada.submit(HOLD))).limit(3).toList());
             cluster.engine.remote = Availability.DELAYED;
             AtomicLong nanos = new AtomicLong();
             OutageWatch watch = new OutageWatch(
