@@ -23,14 +23,20 @@ REVISIT_GAP_SECONDS = 0.4
 RECENT_ORDERS = 30
 
 
+class _GivenUp(Exception):
+    """A restore has given up the order, so nothing more is sent about it."""
+
+
 class _RecordingApi(Api):
     """Writes down every request, even one that is redirected or never answered."""
 
-    def __init__(self, order: Order, *connection):
+    def __init__(self, order: Order, record: Record, *connection):
         super().__init__(*connection)
-        self._order = order
+        self._order, self._record = order, record
 
     def _send(self, method, path, payload):
+        if self._order in self._record.given_up:
+            raise _GivenUp
         sent, status, reply = time.time(), None, None
         try:
             response, text = super()._send(method, path, payload)
@@ -84,9 +90,15 @@ class Analysts:
             while not self._closing.wait(SECONDS_BETWEEN_TURNS):
                 order = self.place(next(works))
                 while not order.ending and not self._closing.wait(CLOSE_POLL_SECONDS):
-                    pass
+                    if order in self._record.given_up:
+                        break
 
         self._background.append(_spawn(take_turns))
+
+    def give_up_all_since(self, moment: float) -> None:
+        """To be called while no coordinator runs. Later jobs are submitted again, and those that ended later are followed again."""
+        with self._lock:
+            self._followers += [_spawn(self._follow, order) for order in self._record.give_up_all_since(moment)]
 
     def in_flight(self) -> list[Order]:
         return [order for order in self._record.orders if order.job_id and not order.ending]
@@ -118,7 +130,7 @@ class Analysts:
 
     def _follow(self, order: Order) -> None:
         """Some descents are watched closely, so that the record shows how far they had got when a fault came."""
-        with self._connect(order) as api:
+        with self._connect(order) as api, suppress(_GivenUp):
             while not self._abandoned.is_set():
                 with suppress(TimeoutError):
                     if order.job_id or self._submit(api, order):
@@ -128,7 +140,7 @@ class Analysts:
                     return
 
     def _revisit(self, order: Order) -> None:
-        with self._connect(order) as api, suppress(TimeoutError):
+        with self._connect(order) as api, suppress(TimeoutError, _GivenUp):
             self._read(api, order, "")
             self._submit(api, order)
             api.submit(ANOTHER_SCRIPT, {}, request_id=order.request_id)
@@ -152,7 +164,7 @@ class Analysts:
         """Starts at any coordinator, so that deposed and lagging ones are asked too."""
         addresses = self._random.sample(self._description["api"], len(self._description["api"]))
         token = self._description["tokens"][f"analyst-{order.analyst:03d}"]
-        return _RecordingApi(order, addresses, self._cluster.trust, token)
+        return _RecordingApi(order, self._record, addresses, self._cluster.trust, token)
 
 
 def _spawn(task: Callable, *args) -> threading.Thread:

@@ -61,7 +61,7 @@ class Book:
         return _table(self._file(dataset, site, edition), *_shapes(self)[dataset][site])
 
     def parts(self, dataset: str, editions: Editions) -> list[parquet.Table]:
-        return [self.part(dataset, site, dict(editions)[site]) for site in self.holders(dataset)]
+        return [self.part(dataset, site, dict(editions)[site]) for site in self.holders(dataset) if site in dict(editions)]
 
     def _file(self, dataset: str, site: str, edition: int) -> Path:
         return self.sources(edition) / site / f"{dataset}.parquet"

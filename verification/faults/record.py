@@ -99,6 +99,10 @@ class Order:
             and any(view.sent > since and made + slack < self.result["stats"]["round_trips"] for view, made in trips)
         )
 
+    def as_of(self, moment: float) -> "Order":
+        """With only what its client had been told by then, which a backup that began then must hold."""
+        return Order(self.work, self.analyst, self.request_id, [each for each in self.exchanges if each.received < moment])
+
     def met(self, fault: "Fault") -> bool:
         return fault.ordered < self.ending.received and self.placed < fault.recovered
 
@@ -110,12 +114,12 @@ class Order:
 class Fault:
     """A command takes time, so a fault starts somewhere between `ordered` and `struck`."""
 
-    kind: str  # kill, pause, cut, rot, stall, unreadable, clock, deletion, loss or link
+    kind: str  # kill, pause, cut, rot, stall, unreadable, clock, deletion, loss, link, settings or removal
     node: str
     ordered: float
     struck: float
     jobs_in_flight: int
-    disk: str = "kept"  # or empty, old, corrupt, logless, or restored or replaced together with the mark
+    disk: str = "kept"  # or empty, old, corrupt, logless, backed-up, or restored or replaced together with the mark
     lifted: float = math.inf
     recovered: float = math.inf
     intermediates_when_lifted: float | None = None
@@ -160,6 +164,7 @@ class Record:
     workers: int = 0  # of the largest lender
     masked_joins: bool = False
     orders: list[Order] = field(default_factory=list)
+    given_up: list[Order] = field(default_factory=list)  # by a restore. `orders` has each again, as of the backup
     listings: dict[int, list[dict]] = field(default_factory=dict)  # each analyst's jobs, at the end
     faults: list[Fault] = field(default_factory=list)
     publications: list[Publication] = field(default_factory=list)
@@ -196,16 +201,29 @@ class Record:
     def edition(self, site: str, version: str) -> int | None:
         return next((each.edition for each in self.publications if (each.site, each.version) == (site, version)), None)
 
+    def sites_behind(self, order: Order) -> set[str]:
+        """All that hold its datasets. It may do without only one that an operator had removed while it ran."""
+        removed = {each.node for each in self.faults if each.kind == "removal" and order.met(each)}
+        return sites_of(order.work, self.book) - (removed - set(order.result.get("versions", {})))
+
+    def give_up_all_since(self, moment: float) -> list[Order]:
+        """For a restore of a backup that began then. Returns the orders that take the place of those which had not ended."""
+        later = [order for order in self.orders if not order.as_of(moment).ending]
+        anew = [order.as_of(moment) for order in later]
+        self.given_up += later
+        self.orders[:] = [order for order in self.orders if order not in later] + anew
+        return anew
+
     def editions(self, order: Order) -> Editions:
         versions = order.result.get("versions", {})
-        return tuple((site, self.edition(site, versions.get(site))) for site in sorted(sites_of(order.work, self.book)))
+        return tuple((site, self.edition(site, versions.get(site))) for site in sorted(self.sites_behind(order)))
 
     def save(self, file: Path) -> None:
         """One JSON object a line, in order of time."""
         events = [(fault.ordered, {"fault": asdict(fault)}) for fault in self.faults]
         events += [(each.ordered, {"publication": asdict(each)}) for each in self.publications]
-        for order in self.orders:
-            who = {"analyst": order.analyst, "request_id": order.request_id}
+        for order in self.orders + self.given_up:
+            who = {"analyst": order.analyst, "request_id": order.request_id, "given_up": order in self.given_up}
             events += [(exchange.sent, who | vars(exchange)) for exchange in order.exchanges]
         file.write_text("".join(json.dumps(event) + "\n" for _, event in sorted(events, key=lambda pair: pair[0])))
 

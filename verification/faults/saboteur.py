@@ -161,11 +161,14 @@ class Saboteur:
             self._set_clock(fault.node, 0)
             self._record.skews += (Skew(fault.node, fault.clock_offset, fault.ordered, time.time()),)
         else:
-            eventually(lambda: _life(pid) != self._dying[fault.node], 60, f"{fault.node} to die")
+            self.await_death(fault.node)
             if fault.node in self._cluster.sites:
                 self._witness_log(fault.node, fault.ordered - UNSYNCED_SECONDS)
             self._change_disk(fault.node, disk)
             self._cluster.command("start", fault.node)
+
+    def await_death(self, node: str) -> None:
+        eventually(lambda: _life(self._pid(node)) != self._dying[node], 60, f"{node} to die")
 
     def release_disks(self) -> None:
         """A scenario that breaks off may leave some faulty."""

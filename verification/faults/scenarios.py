@@ -410,6 +410,8 @@ SCENARIOS = {
     "blackout": Scenario(blackout, coordinators=1),
     "site-disks": Scenario(site_disks, coordinators=1),
     "replaced": Scenario(replaced),
+    "restore": Scenario(operator_scenarios.restore),
+    "site-list": Scenario(operator_scenarios.site_list, coordinators=1),
     "put-back": Scenario(operator_scenarios.put_back, coordinators=1),
     "log-archive": Scenario(log_archive, coordinators=1),
     "site-rot": Scenario(site_rot, coordinators=1),

@@ -13,6 +13,7 @@ from ..harness.api import ENDED
 from .analysts import Analysts
 from .book import PARTNER_DATASETS, Book
 from .modellers import Chaotic, Folded, Poisson
+from .operations import Operator
 from .record import Order
 from .saboteur import Saboteur
 from .watch import Watch
@@ -33,6 +34,7 @@ class Stage:
     book: Book
     analysts: Analysts
     saboteur: Saboteur
+    operator: Operator
     watch: Watch
     seed: int
     random_faults: int

@@ -14,9 +14,10 @@ from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.command import CommandFailed, larkspur
 from .analysts import Analysts
 from .book import Book
-from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, results
+from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, removals, results
 from .checks.findings import Findings
 from .clocks import separate_clocks
+from .operations import Operator
 from .record import Record
 from .saboteur import Saboteur
 from .scenarios import MIB, Scenario
@@ -57,7 +58,7 @@ class Trial:
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
-        for promise in (ledger, explanations, results, loops, outages, boundary, perimeter, memory):
+        for promise in (ledger, explanations, results, removals, loops, outages, boundary, perimeter, memory):
             promise.check(record, findings)
         if not findings.violations:
             for bulk in ("cluster", "backups"):
@@ -74,7 +75,8 @@ class Trial:
             analysts = Analysts(cluster, record, self.seed)
             saboteur = Saboteur(cluster, record, analysts, watch)
             draws = self.seed, self.random_faults, self.fault_seed
-            stage = Stage(self.book, analysts, saboteur, watch, *draws, record.masked_joins)
+            operator = Operator(cluster, record, analysts, saboteur)
+            stage = Stage(self.book, analysts, saboteur, operator, watch, *draws, record.masked_joins)
             stage.start_arrivals()
             try:
                 play(stage)

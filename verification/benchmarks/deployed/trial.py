@@ -48,7 +48,7 @@ def record_load(options: argparse.Namespace, book: Book) -> int:
         sites = api.request("GET", "/v1/sites").body["sites"]
     record.publications += [Publication(site["name"], 0, site["version"], 0, 0) for site in sites]
     analysts, watch = Analysts(deployment, record, SEED), Watch(deployment, record)
-    stage = Stage(book, analysts, saboteur=None, watch=None, seed=SEED, random_faults=0)
+    stage = Stage(book, analysts, saboteur=None, operator=None, watch=None, seed=SEED, random_faults=0)
     stage.start_arrivals()
     long_jobs = []
     while not (options.folder / "stop").exists():

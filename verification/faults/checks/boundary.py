@@ -25,7 +25,7 @@ Steps = dict[int, dict[int, float]]  # when each step was first answered, by the
 
 
 def check(record: Record, findings: Findings) -> None:
-    orders = {order.job_id: order for order in record.orders}
+    orders = {order.job_id: order for order in record.given_up + record.orders}
     stamps, counts, masked, refused = _Stamps(findings), Counter(), set(), set()
     for site in record.logs:
         for line in _whole_log(record, site, findings):
@@ -42,7 +42,7 @@ def check(record: Record, findings: Findings) -> None:
                 stamps.add(site, line, record.true_time(site, line["time"]))
     for order in record.orders:
         if order.completed:
-            stamps.check_result(order, sites_of(order.work, record.book), _stages_by_site(record, order))
+            stamps.check_result(order, record.sites_behind(order), _stages_by_site(record, order))
             _check_rows_behind_result(record, order, findings)
             _check_that_it_carried_on(record, order, stamps.steps(order.job_id, order.result["attempt"]), findings)
             _check_that_it_was_resumed(record, order, stamps.steps(order.job_id, 1), findings)

@@ -15,7 +15,8 @@ CLEARLY_DIFFERENT = 1e-6
 
 
 def check(record: Record, findings: Findings) -> None:
-    completed = [order for order in record.orders if order.completed and _pinned_well(record, order, findings)]
+    orders = record.orders + record.given_up
+    completed = [order for order in orders if order.completed and _pinned_well(record, order, findings)]
     expected = answers(record.book, {(order.work, record.editions(order)) for order in completed})
     errors = {order: worst_error(_outputs(order), expected[order.work, record.editions(order)]) for order in completed}
     for order, error in errors.items():
@@ -30,10 +31,11 @@ def check(record: Record, findings: Findings) -> None:
 
 
 def _check_folds(record: Record, orders: list[Order], findings: Findings) -> None:
-    """A row has one fold for ever. So a fold's size never changes, and its sums change only with the versions."""
+    """A row has one fold for ever. So a fold's size changes only with the sites, and its sums only with the versions."""
     first_on = {}
     for order in orders:
-        for output, earlier in (("size", orders[0]), ("parts", first_on.setdefault(record.editions(order), order))):
+        for output, alike in (("size", frozenset(record.sites_behind(order))), ("parts", record.editions(order))):
+            earlier = first_on.setdefault(alike, order)
             if not relative_error(*(_outputs(each).get(output, np.nan) for each in (order, earlier))) <= 2 * TOLERANCE:
                 findings.violate("same-folds", f"{order} and {earlier} disagree on the {output} of a fold")
     findings.figures.append(f"{len(orders)} jobs on {len(first_on)} sets of versions compared their folds")

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from ...faults.checks import boundary, explanations, ledger, loops, outages, perimeter
+from ...faults.checks import boundary, explanations, ledger, loops, outages, perimeter, removals
 from ...faults.checks.findings import Findings
 from ...faults.modellers import Poisson
 from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record, Skew
@@ -63,6 +63,47 @@ def test_no_job_may_be_accepted_while_two_of_three_disks_are_stalled(node, struc
     stalls = [Fault("stall", "one", 5, 5, 0, lifted=40), Fault("stall", node, struck, struck, 0, lifted=40)]
     record = record_of((50, {"state": "COMPLETED"}), faults=stalls, apis=dict.fromkeys(["one", "two", "three"]))
     assert violated(ledger, record) == ({"durable"} if wrong else set())
+
+
+@pytest.mark.parametrize(
+    "backup_began, job, attempt, claims",
+    [
+        (5, "another", 1, set()),
+        (20, "another", 1, {"one-job-a-request"}),
+        (20, "j", 2, set()),
+        (40, "j", 2, {"durable"}),
+        (40, "j", 1, set()),
+    ],
+)
+def test_a_restore_may_change_only_what_was_said_after_the_backup_began(backup_began, job, attempt, claims):
+    record = record_of((30, {"state": "COMPLETED"}), faults=[Fault("kill", "coordinator-1", 50, 50, 0)])
+    record.give_up_all_since(backup_began)
+    (order,) = record.orders
+    end = RUNNING | {"state": "COMPLETED", "attempt": attempt}
+    order.exchanges.append(Exchange("host:1", "POST", "/v1/jobs", {}, 60, 60, 202, {"id": job}))
+    order.exchanges.append(Exchange("host:1", "GET", f"/v1/jobs/{job}", None, 70, 70, 200, end))
+    assert violated(ledger, record) == claims
+
+
+def record_on(sites: str, fault: Fault) -> Record:
+    """The sites a and b hold the job's dataset. It ends at second 30."""
+    record = record_of((30, {"state": "COMPLETED", "versions": dict.fromkeys(sites, "v")}), faults=[fault])
+    record.book.holders = lambda _: ["a", "b"]
+    return record
+
+
+@pytest.mark.parametrize(
+    "kind, since, until, needed",
+    [("removal", 20, 40, "a"), ("removal", 35, 40, "ab"), ("removal", 1, 5, "ab"), ("cut", 20, 40, "ab")],
+)
+def test_a_job_may_do_without_a_lender_only_while_it_is_removed(kind, since, until, needed):
+    record = record_on("a", Fault(kind, "b", since, since, 0, lifted=until, recovered=until))
+    assert [site for site, _ in record.editions(record.orders[0])] == list(needed)
+
+
+@pytest.mark.parametrize("sites, until, claims", [("a", 40, set()), ("ab", 40, {"removed"}), ("ab", 20, {"inconclusive"})])
+def test_a_new_job_does_not_read_a_removed_site(sites, until, claims):
+    assert violated(removals, record_on(sites, Fault("removal", "b", 5, 5, 0, lifted=until))) == claims
 
 
 @pytest.mark.parametrize("kind, wrong", [("kill", False), ("clock", True)])
