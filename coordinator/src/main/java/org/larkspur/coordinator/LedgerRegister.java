@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.Command;
 import org.larkspur.coordinator.ledger.LeaderTerm;
@@ -47,9 +48,9 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
     }
 
     @Override
-    public LedgerProgress progress() {
+    public LedgerProgress progressFor(SiteId site) {
         LeaderTerm current = leaderTerm;
-        return current == null ? LedgerProgress.NONE : current.progress();
+        return current == null || ledger.awaitsWordOf(site) ? LedgerProgress.NONE : current.progress();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.larkspur.cli.links;
 
+import org.larkspur.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.BUREAU;
@@ -158,6 +159,52 @@ class MembershipTest {
         world.restart(world.lender2);
         world.advance(10);
         assertThat(world.open("whole", ADDED).versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "G4: a ledger that was put back unawares believes what it knew of a site that is down",
+            symptom = "to raise a throwable")
+    void aLedgerThatWasPutBackLeavesOutNoLender() throws Exception {
+        world.started().advance(5);
+        world.lender1.publish(ADDED, 1);
+        world.advance(5);
+        world.kill(world.lender1);
+        Map<String, byte[]> snapshot = world.register.withPrefix("");
+        world.lender2.publish(ADDED, 1);
+        world.advance(5);
+        world.kill(world.lender2);
+        world.kill(world.partner);
+
+        world.register = new MemoryRegister();
+        snapshot.forEach((key, value) -> world.register.put(key, value).join());
+        leadWith(2, all);
+        world.restart(world.lender1);
+        world.advance(10);
+        Future<Federation> job = world.opening(FIRST, "job", ADDED);
+        world.advance(130);
+
+        assertThatThrownBy(() -> world.finish(job)).hasMessageContaining(world.lender2.id + " has been unreachable");
+    }
+
+    @Test
+    void aRestoredLedgersUnnumberedPublicationStopsNoSiteThatHasForgottenIt() throws Exception {
+        world.started().advance(5);
+        String key = "federation/announcement/" + world.lender1.id;
+        Map<String, byte[]> backup = world.register.withPrefix("");
+        Wire.Announcement old = Wire.Announcement.parseFrom(backup.get(key)).toBuilder()
+                .setVersion("forgotten")
+                .clearPublication()
+                .build();
+        world.register = new MemoryRegister();
+        backup.forEach((name, value) -> world.register.put(name, value).join());
+        world.register.put(key, old.toByteArray()).join();
+        world.register.put(HistoryLoss.KEY, new byte[] {1}).join();
+
+        leadWith(2, all);
+        world.advance(10);
+
+        assertThat(opened("whole").versions()).containsKeys(world.lender1.id, world.lender2.id);
     }
 
     @Test

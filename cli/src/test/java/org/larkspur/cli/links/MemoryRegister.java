@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.protocol.codec.LedgerProgress;
 
@@ -46,7 +47,7 @@ final class MemoryRegister implements SiteRegister {
     }
 
     @Override
-    public LedgerProgress progress() {
+    public LedgerProgress progressFor(SiteId site) {
         return progress;
     }
 }

@@ -20,6 +20,7 @@ import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.jobs.Overloaded;
 import org.larkspur.coordinator.jobs.RequestIdReused;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.MayLackJobs;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,6 +173,7 @@ public final class ApiServer implements AutoCloseable {
             case LarkspurException refusal -> Rejection.of(refusal);
             case Overloaded overloaded -> Rejection.of(overloaded);
             case RequestIdReused reused -> Rejection.requestIdReused(reused.getMessage());
+            case MayLackJobs doubt -> Rejection.unavailable(doubt.getMessage());
             case NotLeading _, InterruptedException _ ->
                 Rejection.unavailable(ledger.whyItAwaitsSites().orElse("no leader is known just now"));
             case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");

@@ -190,7 +190,8 @@ final class Member {
      * @param trusted false if the ledger may have lost a later announcement
      */
     synchronized void recall(Optional<Announcement> stored, boolean trusted, Optional<Anchor> storedAnchor) {
-        recorded = stored;
+        // A site cannot tell an unnumbered publication that it has long replaced from one that it lacks.
+        recorded = stored.filter(known -> trusted || known.publication().number() > 0);
         checked = false;
         announcement = stored.filter(known ->
                         trusted && heard.map(news -> isOlder(news, known)).orElse(true))

@@ -39,7 +39,7 @@ final class Pinning {
         if (submission.repeats() != null) {
             open.setRepeats(submission.repeats().job());
         }
-        this.request = open.setLedger(hub.progress().encode()).build();
+        this.request = open.build();
     }
 
     /**
@@ -160,6 +160,7 @@ final class Pinning {
         return Wire.ToSite.newBuilder()
                 .setOpen(open.toBuilder()
                         .setTerm(trips.termAt(site))
+                        .setLedger(hub.progressFor(site).encode())
                         .setStamp(stamp)
                         .setResumedVersion(resumed == null ? "" : resumed.name()))
                 .build()

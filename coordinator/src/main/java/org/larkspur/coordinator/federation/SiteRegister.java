@@ -3,6 +3,7 @@ package org.larkspur.coordinator.federation;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.LedgerProgress;
 
 /** Where a leader leaves what its successor must know of the sites. Only the leader writes. */
@@ -17,8 +18,8 @@ public interface SiteRegister {
     /** Does not block. The future completes once the value is durable. */
     CompletableFuture<Void> put(String key, byte[] value);
 
-    /** What the leader has been told is durable, for the sites to remember. Does not block. */
-    default LedgerProgress progress() {
+    /** What the leader has been told is durable, for the site to remember in place of what it does, or else none. Does not block. */
+    default LedgerProgress progressFor(SiteId site) {
         return LedgerProgress.NONE;
     }
 }

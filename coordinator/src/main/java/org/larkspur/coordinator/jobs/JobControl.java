@@ -47,13 +47,13 @@ public final class JobControl {
         if (ledger.job(id).filter(job -> !job.hasEnded()).isPresent()) {
             dispatcher.fail(id, CANCELLED);
         }
-        return ledger.job(id).map(this::listed);
+        return ledger.jobForClient(id, _ -> true).map(this::listed);
     }
 
     /** Empty if there is no such job. */
     public Optional<Listed> setPriority(JobId id, int priority) throws IOException {
         dispatcher.priorities().set(id, priority);
-        return ledger.job(id).map(this::listed);
+        return ledger.jobForClient(id, _ -> true).map(this::listed);
     }
 
     /** For the analyst's present and future jobs, except those that have their own. */

@@ -108,9 +108,10 @@ public final class Backup {
                 Durable.copy(draft.database(), draft.spareDatabase());
             }
             TermIndex last = LedgerDatabase.lastEntryIn(draft.database());
-            long term = Math.max(
+            long known = Math.max(
                     last.getTerm(), markOf(config).map(Position::raftTerm).orElse(0L));
-            draft.writeTerm(term + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS);
+            long term = Math.max(known + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS, StartupCheck.termOfANewHistory());
+            draft.writeTerm(term);
             if (hadLedger) {
                 ledger.moveAside("before-restore-");
             } else {
@@ -128,7 +129,7 @@ public final class Backup {
             if (config.isAlone()) {
                 // No peer can tell it what it should hold.
                 try (HighWaterMark mark = new HighWaterMark(config.markDir())) {
-                    mark.moveTo(new Position(term + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS, last));
+                    mark.moveTo(new Position(term, last));
                 }
             }
             return summary;

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.codec.LedgerProgress;
 
 /**
@@ -29,6 +30,7 @@ public final class LeaderTerm {
     private final Replica replica;
     private final long term;
     private final boolean alone;
+    private final BooleanSupplier isOutOfDate;
     private final Semaphore room = new Semaphore(MAX_BYTES_IN_FLIGHT);
     private final Set<CompletableFuture<Void>> inFlight = ConcurrentHashMap.newKeySet();
     private final AtomicLong acknowledged = new AtomicLong();
@@ -39,7 +41,9 @@ public final class LeaderTerm {
     private long lastTick = System.nanoTime();
     private CompletableFuture<Void> ageing = CompletableFuture.completedFuture(null);
 
-    LeaderTerm(Replica replica, long term, boolean alone) {
+    /** @param isOutOfDate whether a site has just told of a later ledger, so that no job may be accepted or completed */
+    LeaderTerm(Replica replica, long term, boolean alone, BooleanSupplier isOutOfDate) {
+        this.isOutOfDate = isOutOfDate;
         this.replica = replica;
         this.term = term;
         this.alone = alone;
@@ -78,7 +82,7 @@ public final class LeaderTerm {
         if (entry.attachedBytes() > MAX_ATTACHED_BYTES) {
             throw new IllegalArgumentException(entry.attachedBytes() + " bytes do not fit in one entry");
         }
-        if (!over && replica.machine().stopsForLostDatabase()) {
+        if (!over && (replica.machine().stopsForLostDatabase() || isOutOfDate.getAsBoolean())) {
             end();
             throw new NotLeading();
         }

@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.ledger;
 
+import java.util.function.Predicate;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.slf4j.Logger;
@@ -39,6 +42,10 @@ public final class Ledger implements Closeable {
     private boolean isCurrent;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
+    private volatile Supplier<Map<SiteId, Optional<SiteReport>>> reports = Map::of;
+
+    /** As the ledger has them, while this coordinator leads. */
+    private volatile UnheardSites unheard = UnheardSites.NONE;
 
     public Ledger(LedgerConfig config) throws IOException {
         this.config = config;
@@ -49,6 +56,8 @@ public final class Ledger implements Closeable {
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
         replica.expectToServe(() -> leaderTerm != null || awaitsSites());
+        replica.recoveryGuard().beginNoLogYet();
+        reports = leadership::reports;
         startedAt = System.nanoTime();
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
@@ -80,6 +89,31 @@ public final class Ledger implements Closeable {
     /** What is awaited then, in words for an analyst. */
     public Optional<String> whyItAwaitsSites() {
         return witnesses.reason();
+    }
+
+    /** Whether the site has yet to tell this leader that it has seen no later ledger. */
+    public boolean awaitsWordOf(SiteId site) {
+        return unheard.includes(site);
+    }
+
+    /**
+     * As {@link #job}, for a leader that is to tell a client if there is no such job.
+     *
+     * @throws MayLackJobs if it cannot know
+     */
+    public Optional<Job> jobForClient(JobId id, Predicate<Job> isVisible) {
+        Optional<Job> job = job(id).filter(isVisible);
+        if (job.isEmpty()) {
+            List<String> awaited = reports.get().keySet().stream()
+                    .filter(this::awaitsWordOf)
+                    .map(SiteId::name)
+                    .sorted()
+                    .toList();
+            if (!awaited.isEmpty()) {
+                throw new MayLackJobs(awaited);
+            }
+        }
+        return job;
     }
 
     /** Knows which nodes were turned away for their version. The sites' port shares it. */
@@ -245,6 +279,7 @@ public final class Ledger implements Closeable {
             try {
                 Thread.sleep(WATCH_PERIOD);
                 replica.checkRecoveryGuard();
+                judgeEmptyLog();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
                 } else if (followsALeaderThatServes()) {
@@ -262,24 +297,68 @@ public final class Ledger implements Closeable {
         }
     }
 
+    /** Each election writes an entry of a later term, by which a log that was begun by mistake would outrank the real one. */
+    private void judgeEmptyLog() throws IOException {
+        RecoveryGuard guard = replica.recoveryGuard();
+        if (config.isAlone() || !guard.holdsBack() || !replica.hasCaughtUp()) {
+            return;
+        }
+        witnesses.waitOnlyBrieflyFrom(startedAt);
+        if (witnesses.hasConsent()) {
+            guard.beginLogFrom(StartupCheck.termOfANewHistory());
+        } else if (witnesses.mayElect(reports.get(), System.nanoTime())) {
+            guard.beginLogFrom(0);
+        }
+    }
+
     private boolean isNew() {
         return table().term() == 0 && valuesWithPrefix(HistoryLoss.KEY).isEmpty();
     }
 
     /** @return false if the ledger may lack jobs, and goes on by the operator's consent */
-    private boolean requireWordOfSites(Leadership leadership) throws IOException {
-
+    private boolean requireWordOfSites() throws IOException, ExecutionException, InterruptedException {
+        Map<SiteId, Optional<SiteReport>> said = reports.get();
         if (isNew()) {
-            witnesses.requireNoEarlierLedger(leadership.reports());
+            witnesses.requireNoEarlierLedger(said);
+            return true;
         }
         LastBeginning last = LastBeginning.in(table());
         if (!config.isAlone() || last.raftTerm() == 0) {
             witnesses.waitOnlyBrieflyFrom(startedAt);
         }
-        return isNew()
-                || isCurrent
-                || replica.isKnownCurrent()
-                || witnesses.requireCurrent(table().progress(), last, leadership.reports(), System.nanoTime());
+        unheard = UnheardSites.in(table());
+        if (!isCurrent && !replica.isKnownCurrent()) {
+            if (!witnesses.requireCurrent(table().progress(), last, said, System.nanoTime())) {
+                return false;
+            }
+            // Before the next term begins, after which no site would seem to be ahead.
+            store(unheard.and(said, table().progress(), last));
+        }
+        store(unheard.after(said));
+        return witnesses.requireNoneAhead(unheard.ahead());
+    }
+
+    private UnheardSites stillUnheard() {
+        UnheardSites stored = unheard;
+        return stored.questions().isEmpty() ? stored : stored.after(reports.get());
+    }
+
+    private void store(UnheardSites next) throws IOException, ExecutionException, InterruptedException {
+        if (!next.equals(unheard)) {
+            replica.append(new LedgerEntry(table().term(), next.put(), Map.of()))
+                    .get();
+            unheard = next;
+        }
+    }
+
+    /** One that is ahead ends the term, and keeps the next from beginning. */
+    private void hearLateSites(LeaderTerm held) throws IOException, ExecutionException, InterruptedException {
+        UnheardSites next = stillUnheard();
+        if (!next.ahead().isEmpty()) {
+            held.end();
+        } else {
+            store(next);
+        }
     }
 
     /** That leader has had the sites' word. */
@@ -291,7 +370,7 @@ public final class Ledger implements Closeable {
     }
 
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
-        boolean isWhole = requireWordOfSites(leadership);
+        boolean isWhole = requireWordOfSites();
         long raftTerm = replica.info().getCurrentTerm();
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
         // too.
@@ -299,12 +378,15 @@ public final class Ledger implements Closeable {
         long term = replica.append(new LedgerEntry(0, new Command.Inaugurate(leastTerm), Map.of()))
                 .get();
         mark().led(term);
-        LeaderTerm held = new LeaderTerm(replica, term, config.isAlone());
+        LeaderTerm held = new LeaderTerm(
+                replica, term, config.isAlone(), () -> !stillUnheard().ahead().isEmpty());
         LOG.info("leading, in term {}", term);
         try {
             if (!isWhole) {
                 LOG.error("going on without any later jobs, on the operator's word");
+                unheard = UnheardSites.NONE;
                 held.commit(HistoryLoss.next(table()), Map.of());
+                held.commit(unheard.put(), Map.of());
             }
             isCurrent = true;
             replica.takeAsCurrent();
@@ -322,6 +404,7 @@ public final class Ledger implements Closeable {
                     && replica.hearsMajority()) {
                 Thread.sleep(WATCH_PERIOD);
                 held.keepTime(System.nanoTime());
+                hearLateSites(held);
             }
         } finally {
             leaderTerm = null;

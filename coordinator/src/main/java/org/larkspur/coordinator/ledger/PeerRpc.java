@@ -110,7 +110,7 @@ final class PeerRpc implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         votesAsked.incrementAndGet();
-        return recoveryGuard.mayVote(request)
+        return !recoveryGuard.holdsBack() && recoveryGuard.mayVote(request)
                 ? RequestVoteReplyProto.parseFrom(
                         send(request.getServerRequest(), PeerCall.VOTE, request.toByteArray()))
                 : denyVote(request);

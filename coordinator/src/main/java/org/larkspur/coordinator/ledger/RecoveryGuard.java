@@ -42,6 +42,8 @@ final class RecoveryGuard {
 
     private volatile boolean reachedFloor;
     private volatile boolean over;
+    private volatile boolean logIsEmpty = true;
+    private volatile boolean mayBeginLog = true;
     private boolean warned;
 
     RecoveryGuard(HighWaterMark mark, MarkReceipt receipt) {
@@ -64,6 +66,24 @@ final class RecoveryGuard {
 
     boolean isOver() {
         return over;
+    }
+
+    void beginNoLogYet() {
+        mayBeginLog = false;
+    }
+
+    /** Only once the guard {@linkplain #isOver is over}. */
+    synchronized void beginLogFrom(long raftTerm) {
+        floor = floor.orLater(new Position(raftTerm, Position.START.lastEntry()));
+        mayBeginLog = true;
+    }
+
+    /**
+     * Whether the log is empty, perhaps only because its disk is not mounted. The node then does not stand for election. It votes
+     * only for a peer that may begin a log, since one that has its disk again may lack what this node's disk holds.
+     */
+    boolean holdsBack() {
+        return logIsEmpty && !mayBeginLog;
     }
 
     /** Sets the floor. That takes every peer's report, or one if the receipt confirms the mark. */
@@ -182,6 +202,7 @@ final class RecoveryGuard {
             return;
         }
         Position reached = disk.get();
+        logIsEmpty = Position.START.hasLogAsLateAs(reached);
         if (reached.hasLogAsLateAs(floor)) {
             reachedFloor = true;
         } else if (!reachedFloor && !warned) {
@@ -203,6 +224,9 @@ final class RecoveryGuard {
 
     /** Applies as much to the vote that a candidate casts for itself. A pre-vote binds nobody to a term. */
     boolean mayVote(RequestVoteRequestProto request) {
+        if (holdsBack() && request.getCandidateLastEntry().getTerm() > 0) {
+            return false;
+        }
         boolean lacksNothing = over
                 || (reachedFloor
                         && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(possiblyPromised.lastEntry())

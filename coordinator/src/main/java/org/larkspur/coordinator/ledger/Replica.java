@@ -116,6 +116,10 @@ final class Replica implements Closeable {
         return machine;
     }
 
+    RecoveryGuard recoveryGuard() {
+        return recoveryGuard;
+    }
+
     ProtocolVersion protocol() {
         return protocol;
     }

@@ -52,19 +52,22 @@ final class SiteWitnesses {
         dialledSince = OptionalLong.of(nanos);
     }
 
+    /**
+     * Whether the sites that are running have had their say on an empty log.
+     *
+     * @throws IOException if one has served another ledger
+     */
+    boolean mayElect(Map<SiteId, Optional<SiteReport>> reports, long nanos) throws IOException {
+        requireNoneServed(reports);
+        return silent(reports).isEmpty() || haveDialled(nanos);
+    }
+
     /** @throws IOException that says what is awaited, unless a ledger that has never had a leader may begin */
     void requireNoEarlierLedger(Map<SiteId, Optional<SiteReport>> reports) throws IOException {
         if (hasConsent()) {
             return;
         }
-        List<String> served = saying(reports, report -> report.fence() > 0);
-        if (!served.isEmpty()) {
-            throw refusal(
-                    State.REFUSED,
-                    "this ledger is empty, but the sites %s have served another".formatted(served),
-                    "Stop all coordinators, and mount their disks or restore a backup. Or create the file %s to begin anew without the earlier jobs"
-                            .formatted(consent));
-        }
+        requireNoneServed(reports);
         if (!silent(reports).isEmpty()) {
             throw refusal(
                     State.AWAITING_SITES,
@@ -81,33 +84,42 @@ final class SiteWitnesses {
     boolean requireCurrent(
             LedgerProgress own, LastBeginning last, Map<SiteId, Optional<SiteReport>> reports, long nanos)
             throws IOException {
-        List<String> ahead = saying(
-                reports,
-                report ->
-                        report.progress().isAfter(own) && !last.givesUp(report.progress(), System.currentTimeMillis()));
         if (dialledSince.isEmpty()
                 && !saying(reports, report -> report.fence() > 0).isEmpty()) {
             dialledSince = OptionalLong.of(nanos);
         }
-        if (ahead.isEmpty()
-                && (silent(reports).isEmpty() || nanos - dialledSince.orElse(nanos) >= DIALLING.toNanos())) {
-            return true;
-        }
-        if (hasConsent() && (!ahead.isEmpty() || dialledSince.isEmpty())) {
+        if (!requireNoneAhead(saying(reports, report -> report.isAheadOf(own, last)))) {
             return false;
         }
-        if (!ahead.isEmpty()) {
-            throw refusal(
-                    State.REFUSED,
-                    "this ledger is out of date: the sites %s have seen a later one".formatted(ahead),
-                    "Stop all coordinators, and put back newer disks or restore a newer backup. Or create the file %s to go on without the later jobs"
-                            .formatted(consent));
+        if (silent(reports).isEmpty()) {
+            return true;
+        }
+        if (hasConsent()) {
+            return false;
+        }
+        if (haveDialled(nanos)) {
+            return true;
         }
         throw refusal(
                 State.AWAITING_SITES,
                 "this ledger waits for the sites %s to say whether they have seen a later one"
                         .formatted(silent(reports)),
                 "If no site can be started, create the file " + consent);
+    }
+
+    /**
+     * @return false if some site has seen a later ledger, and this one goes on by the operator's consent
+     * @throws IOException if there is no such consent
+     */
+    boolean requireNoneAhead(List<String> ahead) throws IOException {
+        if (ahead.isEmpty() || hasConsent()) {
+            return ahead.isEmpty();
+        }
+        throw refusal(
+                State.REFUSED,
+                "this ledger is out of date: the sites %s have seen a later one".formatted(ahead),
+                "Stop all coordinators, and put back newer disks or restore a newer backup. Or create the file %s to go on without the later jobs"
+                        .formatted(consent));
     }
 
     /** The ledger has a leader term, here or elsewhere. A consent that stayed would count for some later loss. */
@@ -117,8 +129,23 @@ final class SiteWitnesses {
         state = State.OPEN;
     }
 
-    private boolean hasConsent() {
+    private void requireNoneServed(Map<SiteId, Optional<SiteReport>> reports) throws IOException {
+        List<String> served = saying(reports, report -> report.fence() > 0);
+        if (!served.isEmpty()) {
+            throw refusal(
+                    State.REFUSED,
+                    "this ledger is empty, but the sites %s have served another".formatted(served),
+                    "Stop all coordinators, and mount their disks or restore a backup. Or create the file %s to begin anew without the earlier jobs"
+                            .formatted(consent));
+        }
+    }
+
+    boolean hasConsent() {
         return consentedAtStart || Files.exists(consent);
+    }
+
+    private boolean haveDialled(long nanos) {
+        return nanos - dialledSince.orElse(nanos) >= DIALLING.toNanos();
     }
 
     private IOException refusal(State next, String why, String advice) {

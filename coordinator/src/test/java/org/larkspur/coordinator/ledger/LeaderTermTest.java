@@ -15,7 +15,7 @@ class LeaderTermTest {
     void aValueThatIsTooLargeFailsItsWriterAndNotTheTerm(@TempDir Path folder) throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Ledger ledger = cluster.leader().ledger;
-            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), true);
+            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), true, () -> false);
 
             assertThatThrownBy(term.submit(new Command.Put("large", new byte[4 << 20]))::join)
                     .hasCauseInstanceOf(IllegalArgumentException.class);

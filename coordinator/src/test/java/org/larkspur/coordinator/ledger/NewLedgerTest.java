@@ -3,6 +3,7 @@ package org.larkspur.coordinator.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +53,77 @@ class NewLedgerTest {
             Path consent = Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
             cluster.leader().ada().complete(2, 1);
             assertThat(consent).doesNotExist();
+        }
+    }
+
+    @Test
+    void disksThatAreMountedOneAtATimeKeepTheirLedger() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            String job = cluster.leader().ada().complete(1, 1);
+            startWithoutDisks(cluster);
+            assertThat(cluster.nodes)
+                    .allMatch(node -> node.ledger.replica().info().getCurrentTerm() == 0);
+
+            for (Node node : cluster.nodes) {
+                mountDisks(node);
+            }
+
+            cluster.leader().ada().assertDrawn(job, 1, 1);
+            assertThat(Folders.named(folder, "damaged-")).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLedgerThatWasGivenUpDoesNotDisplaceItsSuccessor(boolean restored) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Path backup = folder.resolve("backup");
+            cluster.leader().ada().complete(1, 1);
+            Backup.take(cluster.leader().config, backup, false);
+            restoreAll(cluster, backup);
+            cluster.leader().ada().complete(2, 1);
+            startWithoutDisks(cluster);
+            if (restored) {
+                restoreAll(cluster, backup);
+            } else {
+                Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            }
+            String job = cluster.leader().ada().complete(3, 1);
+
+            Node returning = cluster.others(cluster.leader()).getFirst();
+            mountDisks(returning);
+
+            await().until(returning.ledger.replica().machine()::hasGivenWay);
+            cluster.leaderAmong(cluster.others(returning)).ada().assertDrawn(job, 3, 1);
+        }
+    }
+
+    private void startWithoutDisks(Coordinators cluster) throws IOException {
+        for (Node node : cluster.nodes) {
+            node.stop();
+            Folders.copy(node.stateDir.getParent(), folder.resolve("disks-" + node.name));
+            Folders.empty(node.stateDir.getParent());
+        }
+        cluster.reports = Map.of(OLD, Optional.of(new SiteReport(cluster.terms.getLast(), LedgerProgress.NONE)));
+        for (Node node : cluster.nodes) {
+            node.start();
+        }
+        await().until(() -> cluster.nodes.stream().anyMatch(node -> node.ledger.awaitsSites()));
+    }
+
+    private void mountDisks(Node node) throws IOException {
+        node.stop();
+        Folders.copy(folder.resolve("disks-" + node.name), node.stateDir.getParent());
+        node.start();
+    }
+
+    private static void restoreAll(Coordinators cluster, Path backup) throws IOException, InterruptedException {
+        for (Node node : cluster.nodes) {
+            node.stop();
+            Backup.restore(node.config, backup);
+        }
+        for (Node node : cluster.nodes) {
+            node.start();
         }
     }
 

@@ -21,7 +21,6 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
-import org.larkspur.testing.KnownIssue;
 
 /** Every disk of every coordinator is put back, so that only the sites know better. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -39,16 +38,7 @@ class OldLedgerTest {
     void machinesThatWerePutBackWholeDenyNoJob(int count) throws IOException {
         try (Coordinators cluster = new Coordinators(folder, count)) {
             String kept = cluster.leader().ada().complete(1, 1);
-            for (Node node : cluster.nodes) {
-                node.stop();
-                Folders.copy(node.stateDir.getParent(), snapshotOf(node));
-            }
-            startAll(cluster);
-            String later = "/v1/jobs/" + cluster.leader().ada().complete(2, 1);
-            for (Node node : cluster.nodes) {
-                node.stop();
-                Folders.copy(snapshotOf(node), node.stateDir.getParent());
-            }
+            String later = completeAJobAndPutBack(cluster);
             cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
 
             Node elected = startUntilRefused(cluster);
@@ -110,18 +100,75 @@ class OldLedgerTest {
                 .isTrue();
     }
 
-    @Test
-    @KnownIssue(
-            value = "G4: an old ledger passes while every site that saw a later one is down",
-            symptom = "to raise a throwable")
-    void aSiteThatWasDownSinceTheSnapshotDoesNotSpeakForTheOthers() {
-        SiteWitnesses witnesses = new SiteWitnesses(folder);
-        Map<SiteId, Optional<SiteReport>> reports =
-                Map.of(NORTH, saw(new LedgerProgress(7, 3)), SOUTH, Optional.empty());
-        for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
-            assertThatThrownBy(() -> witnesses.requireCurrent(new LedgerProgress(7, 20), SERVED, reports, now))
-                    .isInstanceOf(IOException.class);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aSiteThatWasDownSinceTheSnapshotDoesNotSpeakForTheOthers(int count) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, count)) {
+            cluster.leader().ada().complete(1, 1);
+            Optional<SiteReport> north = saw(cluster.lastTerm.progress());
+            String later = completeAJobAndPutBack(cluster);
+            Optional<SiteReport> south = saw(cluster.lastTerm.progress());
+            cluster.reports = Map.of(NORTH, north, SOUTH, Optional.empty());
+            startAll(cluster);
+
+            Node leader = await().until(cluster::leader, node -> !node.ledger.awaitsSites());
+            String meanwhile = leader.ada().complete(3, 1);
+            assertThat(leader.ada().get(later).status()).isEqualTo(503);
+
+            cluster.reports = Map.of(NORTH, north, SOUTH, south);
+            assertThatThrownBy(() -> cluster.lastTerm.commit(new Command.Confirm(), Map.of()))
+                    .isInstanceOf(NotLeading.class);
+            refused(cluster);
+            for (Node node : cluster.nodes) {
+                node.stop();
+            }
+            cluster.reports = Map.of(NORTH, north, SOUTH, Optional.empty());
+            Node elected = startUntilRefused(cluster);
+            NewLedgerTest.assertServesNothing(elected, later);
+
+            Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            await().until(() -> !elected.ledger.awaitsSites());
+            elected.ada().assertDrawn(meanwhile, 3, 1);
+            assertThat(elected.ada().get(later).status()).isEqualTo(404);
+            assertThat(elected.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
         }
+    }
+
+    @Test
+    void aCurrentLedgerDeniesAJobOnceTheLastSiteIsHeardEvenByALaterLeader() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            node.ada().complete(1, 1);
+            node.stop();
+            Files.delete(MarkReceipt.fileFor(node.markDir));
+            Optional<SiteReport> all = saw(cluster.lastTerm.progress());
+            cluster.reports = Map.of(NORTH, all, SOUTH, Optional.empty());
+            node.start();
+            await().until(() -> cluster.terms.size() > 1 && !node.ledger.awaitsSites());
+            node.stop();
+            node.start();
+            assertThat(cluster.leader().ada().get("/v1/jobs/none").status()).isEqualTo(503);
+            assertThat(List.of(NORTH, SOUTH))
+                    .filteredOn(node.ledger::awaitsWordOf)
+                    .containsExactly(SOUTH);
+
+            cluster.reports = Map.of(NORTH, all, SOUTH, all);
+            await().until(() -> node.ada().get("/v1/jobs/none").status() == 404);
+            assertThat(node.ledger.valuesWithPrefix(HistoryLoss.KEY)).isEmpty();
+        }
+    }
+
+    @Test
+    void consentWhileASiteIsSilentCountsAsALossHoweverLongTheLedgerHasWaited() throws IOException {
+        Files.createFile(folder.resolve(LedgerConfig.ACCEPT_LOSS));
+        SiteWitnesses witnesses = new SiteWitnesses(folder);
+        witnesses.waitOnlyBrieflyFrom(0);
+        assertThat(witnesses.requireCurrent(
+                        new LedgerProgress(7, 20),
+                        SERVED,
+                        Map.of(SOUTH, Optional.empty()),
+                        Duration.ofHours(1).toNanos()))
+                .isFalse();
     }
 
     @Test
@@ -185,6 +232,21 @@ class OldLedgerTest {
                 .isTrue();
     }
 
+    /** Returns the job's path, and leaves the coordinators stopped. */
+    private String completeAJobAndPutBack(Coordinators cluster) throws IOException {
+        for (Node node : cluster.nodes) {
+            node.stop();
+            Folders.copy(node.stateDir.getParent(), snapshotOf(node));
+        }
+        startAll(cluster);
+        String later = "/v1/jobs/" + cluster.leader().ada().complete(2, 1);
+        for (Node node : cluster.nodes) {
+            node.stop();
+            Folders.copy(snapshotOf(node), node.stateDir.getParent());
+        }
+        return later;
+    }
+
     private Path snapshotOf(Node node) {
         return folder.resolve("snapshot-" + node.name);
     }
@@ -201,6 +263,10 @@ class OldLedgerTest {
 
     private static Node startUntilRefused(Coordinators cluster) throws IOException {
         startAll(cluster);
+        return refused(cluster);
+    }
+
+    private static Node refused(Coordinators cluster) {
         return await().until(
                         () -> cluster.nodes.stream()
                                 .filter(node -> node.ledger

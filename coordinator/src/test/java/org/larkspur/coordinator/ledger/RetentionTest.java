@@ -70,7 +70,7 @@ class RetentionTest {
     void aLeaderMovesTheClockByOneTickHoweverLongItSlept() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Replica replica = cluster.leader().ledger.replica();
-            LeaderTerm term = new LeaderTerm(replica, cluster.terms.getLast(), true);
+            LeaderTerm term = new LeaderTerm(replica, cluster.terms.getLast(), true, () -> false);
 
             term.keepTime(System.nanoTime() + Duration.ofDays(3650).toNanos());
 
@@ -102,7 +102,7 @@ class RetentionTest {
         Retention brief = new Retention(Duration.ofSeconds(30), 10_000, Long.MAX_VALUE, 4096);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, brief)) {
             Ledger ledger = cluster.leader().ledger;
-            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), true);
+            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), true, () -> false);
             for (int job = 0; job < 500; job++) {
                 var _ = term.submit(new Command.Accept(new JobId("j" + job), BOB, null, 1));
                 var _ = term.submit(new Command.Fail(new JobId("j" + job), 2));
@@ -122,7 +122,7 @@ class RetentionTest {
             Coordinators.Node leader = cluster.leader();
             List<Coordinators.Node> others = cluster.others(leader);
             Ledger ledger = leader.ledger;
-            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), false);
+            LeaderTerm term = new LeaderTerm(ledger.replica(), cluster.terms.getLast(), false, () -> false);
             var _ = term.submit(new Command.Accept(new JobId("job"), BOB, null, 1));
             var _ = term.submit(new Command.Fail(new JobId("job"), 2));
             try (RetentionAgreement agreement = new RetentionAgreement(leader.config, ledger)) {
