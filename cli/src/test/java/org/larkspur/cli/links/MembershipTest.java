@@ -1,6 +1,5 @@
 package org.larkspur.cli.links;
 
-import org.larkspur.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.BUREAU;
@@ -36,6 +35,7 @@ import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)

@@ -167,7 +167,8 @@ public final class Jobs implements Leadership, AutoCloseable {
         }
         // Before the job is read, since an attempt's figures are dropped once it has ended.
         AttemptReport progress = leading.progress(id);
-        Job job = ledger.jobForClient(id, found -> found.analyst().equals(analyst)).orElse(null);
+        Job job = ledger.jobForClient(id, found -> found.analyst().equals(analyst))
+                .orElse(null);
         if (job == null) {
             return Optional.empty();
         }

@@ -56,13 +56,14 @@ final class Heartbeats {
         Status status = new Status(outbox.activity(), figures(fence, site.gauges()));
         // A greeting or an inquiry waits for its own echo.
         boolean quiet = beat.getNamesAll() && status.equals(reported);
+        boolean isFirst = reported.activity() < 0;
         reported = status;
         if (!quiet || !outbox.repeatHeartbeat()) {
             LogHead head = site.logHead();
             Wire.Heartbeat.Builder heartbeat = status.figures().toBuilder()
                     .setEcho(beat.getSentAt())
                     .setLogHead(Wire.Anchor.newBuilder().setSeq(head.seq()).setHash(head.hash()));
-            if (beat.getTerm() == 0 && !beat.getNamesAll()) {
+            if (isFirst) {
                 heartbeat.setLedger(site.ledger().progress().encode());
             }
             int copies = quiet ? SERIES : 1;
