@@ -39,7 +39,7 @@ refused a sound ledger if an earlier leader's clock had been ahead. A follower n
 always passed. A restore now notes its time, and gives up only the terms before it (`LastBeginning`). Telling histories apart by the mark of the loss was rejected: a second restore of one backup has the same mark.
 
 Cost: after its machine restarts, a lone coordinator accepts no job until a site has connected, and waits 6 s more if another is down. About 12 bytes in each beat and `Open`, and one more field in the database's head.
-It cannot be mended where every site that saw the later ledger is down, short of waiting for all sites at each restart, which would break promise 5. Tests: `OldLedgerTest`, `LedgerWitnessTest`.
+[3400](3400-G4-a-witness-that-is-down.md) has the case in which every site that saw the later ledger is down. Tests: `OldLedgerTest`, `LedgerWitnessTest`.
 
 ## What it costs
 

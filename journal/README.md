@@ -863,3 +863,8 @@ One entry for each bug, under its id.
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
+| [3400](3400-G4-a-witness-that-is-down.md) | G4: an old ledger passed while the sites that knew better were down |
+| [3401](3401-G19-consent-was-spent-without-a-loss.md) | G19: after `accept-loss`, a job completed without a lender |
+| [3402](3402-G20-an-old-backup-stopped-sound-sites.md) | G20: restoring a backup of 0.2.0 stopped sound sites |
+| [3403](3403-G21-the-wrong-ledger-had-the-later-term.md) | G21: an empty or abandoned ledger displaced the real one |
+| [3404](3404-the-checker-restores-and-changes-sites.md) | The promise checker restores a backup and changes the list of sites |

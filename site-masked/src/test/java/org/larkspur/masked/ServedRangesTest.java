@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +65,39 @@ class ServedRangesTest {
             Files.writeString(files.findAny().orElseThrow(), "[0, 4");
         }
         assertThatIOException().isThrownBy(() -> admits(420, 1000));
+    }
+
+    @Test
+    void aFileThatIsOldCutShortOrFlippedMakesItForgetNoRange() throws IOException {
+        assertThat(admits(0, 100)).isTrue();
+        byte[] old = Files.readAllBytes(onlyFileOn(marks));
+        assertThat(admits(100, 400)).isTrue();
+        for (Path file : List.of(onlyFileOn(marks), onlyFileOn(state))) {
+            byte[] sound = Files.readAllBytes(file);
+            List<byte[]> faulty = new ArrayList<>(List.of(old));
+            for (int bit = 0; bit < sound.length * Byte.SIZE; bit++) {
+                byte[] flipped = sound.clone();
+                flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+                faulty.addAll(List.of(flipped, Arrays.copyOf(sound, bit / Byte.SIZE)));
+            }
+            for (byte[] content : faulty) {
+                Files.write(file, content);
+                try {
+                    assertThat(admits(420, 1000)).isFalse();
+                } catch (IOException refusal) {
+                    assertThat(refusal).hasMessageContaining(file.toString());
+                }
+            }
+            Files.write(file, sound);
+        }
+    }
+
+    private static Path onlyFileOn(Path disk) throws IOException {
+        try (Stream<Path> paths = Files.walk(disk)) {
+            List<Path> files = paths.filter(Files::isRegularFile).toList();
+            assertThat(files).hasSize(1);
+            return files.getFirst();
+        }
     }
 
     @Test

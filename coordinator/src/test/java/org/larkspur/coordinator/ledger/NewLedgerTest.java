@@ -21,6 +21,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
+import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
 class NewLedgerTest {
@@ -95,6 +96,29 @@ class NewLedgerTest {
 
             await().until(returning.ledger.replica().machine()::hasGivenWay);
             cluster.leaderAmong(cluster.others(returning)).ada().assertDrawn(job, 3, 1);
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            value = "G21: a log that was begun before any site connected keeps its low term",
+            symptom = "to be greater than")
+    void aLedgerThatBeginsAnewOutranksEarlierOnesEvenIfNoSiteWasHeardInTime() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            cluster.reports = Map.of(OLD, Optional.empty());
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.empty(node.stateDir.getParent());
+            }
+            long ofAnEarlierRestore = StartupCheck.termOfANewHistory();
+            for (Node node : cluster.nodes) {
+                node.start();
+            }
+
+            Files.createFile(cluster.leader().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+
+            Node leader = await().until(cluster::leader, node -> !node.ledger.awaitsSites());
+            assertThat(leader.ledger.replica().info().getCurrentTerm()).isGreaterThan(ofAnEarlierRestore);
         }
     }
 
