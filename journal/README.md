@@ -882,3 +882,8 @@ One entry for each bug, under its id.
 | [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |
 | [3306](3306-T32-an-old-mark-disk-ended-all-repeats.md) | T32: After an old or empty mark disk, no job on a kept version could be repeated |
 | [3307](3307-T33-a-repeat-waited-for-a-site-that-it-did-not-need.md) | T33: A queued repeat waited for a site that it did not need |
+| [3400](3400-G4-a-witness-that-is-down.md) | G4: an old ledger passed while the sites that knew better were down |
+| [3401](3401-G19-consent-was-spent-without-a-loss.md) | G19: after `accept-loss`, a job completed without a lender |
+| [3402](3402-G20-an-old-backup-stopped-sound-sites.md) | G20: restoring a backup of 0.2.0 stopped sound sites |
+| [3403](3403-G21-the-wrong-ledger-had-the-later-term.md) | G21: an empty or abandoned ledger displaced the real one |
+| [3404](3404-the-checker-restores-and-changes-sites.md) | The promise checker restores a backup and changes the list of sites |
