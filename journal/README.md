@@ -863,6 +863,12 @@ One entry for each bug, under its id.
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
+| [3300](3300-T12-a-full-heap-failed-the-job-that-met-it.md) | T12: A full heap failed whichever job met it |
+| [3301](3301-T28-a-request-id-returned-a-looser-job.md) | T28: A request id returned a job with a looser tolerance |
+| [3302](3302-T29-a-full-queue-of-tables-was-too-large.md) | T29: A table was too large because 4,096 others waited |
+| [3303](3303-T30-waiting-publications-blocked-health.md) | T30: Four waiting publications blocked a site's health check |
+| [3304](3304-T31-slow-scripts-held-up-the-survey.md) | T31: Slow scripts held up the handling of an outage |
+| [3305](3305-K38-K44-K48-H26-leads-that-were-checked.md) | K38, K44, K48 and H26: leads that were checked, and changed no code |
 | [3100](3100-I5-an-average-among-names.md) | I5: a line `Average` among names became a loan |
 | [3101](3101-I4-I7-K2-K16-what-no-file-shows.md) | I4, I7, K2 and K16: four misreads that no file shows |
 | [3102](3102-K35-a-revocation-came-late-or-was-undone.md) | K35: a revocation came late, missed renewals, or was undone |
@@ -874,6 +880,8 @@ One entry for each bug, under its id.
 | [3108](3108-K29-K30-K34-parties-that-lie.md) | K29, K30 and K34: a coordinator or a member that lies |
 | [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
 | [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |
+| [3306](3306-T32-an-old-mark-disk-ended-all-repeats.md) | T32: After an old or empty mark disk, no job on a kept version could be repeated |
+| [3307](3307-T33-a-repeat-waited-for-a-site-that-it-did-not-need.md) | T33: A queued repeat waited for a site that it did not need |
 | [3400](3400-G4-a-witness-that-is-down.md) | G4: an old ledger passed while the sites that knew better were down |
 | [3401](3401-G19-consent-was-spent-without-a-loss.md) | G19: after `accept-loss`, a job completed without a lender |
 | [3402](3402-G20-an-old-backup-stopped-sound-sites.md) | G20: restoring a backup of 0.2.0 stopped sound sites |

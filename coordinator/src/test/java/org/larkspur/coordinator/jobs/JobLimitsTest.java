@@ -10,18 +10,29 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.Repeat;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
+import org.larkspur.coordinator.ScriptedEngine;
+import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.ledger.Retention;
 
@@ -170,6 +181,21 @@ class JobLimitsTest {
         }
     }
 
+    @Test
+    void aJobThatMayNotNeedItsLostSiteGetsTheMemoryToFindOut() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String local = ada.submit("{'script': 'loop', 'args': {'large': 1}}");
+            await().until(() -> holdersOfMemory(ada).equals(List.of(local)));
+            String remote = ada.submit("{'script': 'hoard', 'args': {'remote': 1}}");
+            await().until(() -> ada.job(remote).path("waiting_for").asText().contains("memory"));
+
+            cluster.engine.remote = Availability.UNREACHABLE;
+
+            await().until(() -> holdersOfMemory(ada).equals(List.of(remote)));
+        }
+    }
+
     private static List<String> holdersOfMemory(Analyst operator) {
         return operator.get("/v1/operator/jobs").json().findParents("memory_bytes").stream()
                 .filter(job -> job.get("memory_bytes").asLong() > 0)
@@ -264,6 +290,84 @@ class JobLimitsTest {
 
             assertThat(job.get("error").toString()).contains("LIMIT_EXCEEDED", "ran out of memory");
             assertThat(cluster.engine.started).hasSize(1);
+        }
+    }
+
+    @Test
+    void amongOthersOnlyTheJobThatKeepsFillingTheHeapFails() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String bystander = ada.submit("{'script': 'loop'}");
+            await().until(() -> cluster.engine.started.size() == 1);
+
+            JsonNode victim = ada.awaitEnd(ada.submit("{'script': 'gorge', 'args': {'times': 1}}"));
+            String culprit = ada.submit("{'script': 'gorge'}");
+            await().until(() -> ada.job(culprit).get("attempt").asInt() > 1
+                    || ada.job(culprit).hasNonNull("error"));
+            cluster.engine.release.countDown();
+
+            assertThat(victim.get("state").asText()).isEqualTo("COMPLETED");
+            assertThat(ada.awaitEnd(culprit).get("error").toString()).contains("LIMIT_EXCEEDED", "ran out of memory");
+            assertThat(ada.job(culprit).get("attempt").asInt()).isLessThanOrEqualTo(4);
+            assertThat(ada.awaitEnd(bystander).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    @Test
+    void aRequestIdDoesNotReturnAJobThatWasHeldToALooserTolerance() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            ada.submit("{'script': 'draw', 'request_id': 'r', 'tolerance': 0.001}");
+
+            assertThat(ada.post("/v1/jobs", "{'script': 'draw', 'request_id': 'r'}")
+                            .status())
+                    .isEqualTo(409);
+        }
+    }
+
+    @Test
+    void aRepeatOrAPinnedJobDoesNotWaitForASiteThatHasPublishedItsDatasetSince() throws Exception {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Jobs jobs = cluster.leader().jobs;
+            JobId pinned = new JobId(cluster.leader().ada().submit("{'script': 'hold', 'args': {'remote': 1}}"));
+            Repeat first = new Repeat(
+                    pinned.name(), new TreeMap<>(Map.of(ScriptedEngine.NEARBY.name(), "v1")), List.of("remote"));
+            JobId repeat = jobs.submit(
+                    new JobRequest(
+                            new Submission(
+                                    new AnalystId("ada"),
+                                    "hold",
+                                    new TreeMap<>(Map.of("remote", 1L)),
+                                    new TreeSet<>(),
+                                    first),
+                            RunOptions.DEFAULT),
+                    null);
+            OutageWatch.Known known =
+                    new OutageWatch.Known(Set.of(new DatasetName("remote")), Set.of(ScriptedEngine.NEARBY));
+            cluster.engine.remote = Availability.DELAYED;
+
+            Map<JobId, Availability> found = new OutageWatch(jobs.documents(), cluster.engine, () -> 0)
+                    .survey(Set.of(pinned, repeat), job -> Optional.of(known).filter(_ -> job.equals(pinned)));
+
+            assertThat(found).isEqualTo(Map.of(pinned, Availability.AVAILABLE, repeat, Availability.AVAILABLE));
+        }
+    }
+
+    @Test
+    void slowScriptsAreSurveyedAFewAtATime() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            Set<JobId> jobs = Set.copyOf(
+                    Stream.generate(() -> new JobId(ada.submit(HOLD))).limit(3).toList());
+            cluster.engine.remote = Availability.DELAYED;
+            AtomicLong nanos = new AtomicLong();
+            OutageWatch watch = new OutageWatch(
+                    cluster.leader().jobs.documents(), cluster.engine, () -> nanos.addAndGet(1_000_000_000));
+
+            assertThat(Stream.generate(() ->
+                                    watch.survey(jobs, _ -> Optional.empty()).size())
+                            .limit(3))
+                    .containsExactly(1, 2, 3);
         }
     }
 
