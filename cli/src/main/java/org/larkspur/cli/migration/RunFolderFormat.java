@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.PrivateFile;
 import org.larkspur.site.policy.LibraryConsent;
@@ -23,11 +22,11 @@ public record RunFolderFormat(Path folder) {
         PrivateFile.replace(file(), "2\n");
     }
 
-    /** An owner's policy with the very same terms cannot be told from the old default, and is replaced too. */
+    /** A lone "*" that an owner wrote cannot be told from the default's, whatever the other terms, and is replaced too. */
     public static void replaceOldDefault(Path policyFile, boolean rowsAreGenerated, PrintWriter notices)
             throws IOException {
         SitePolicy policy = SitePolicy.read(policyFile);
-        if (policy.withMaskedJoins(Set.of()).equals(SitePolicy.OPEN)) {
+        if (policy.scripts().equals(SitePolicy.OPEN.scripts())) {
             // A site of the earlier release may still run, and would take a bare "library" for its own, for good.
             policy.withScripts(DefaultPolicy.scripts(LibraryConsent.ENTRY, rowsAreGenerated))
                     .write(policyFile);

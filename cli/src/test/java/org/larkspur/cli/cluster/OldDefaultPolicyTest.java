@@ -16,6 +16,17 @@ import org.larkspur.site.policy.SitePolicy;
 
 class OldDefaultPolicyTest {
     @Test
+    void anEditOfAnotherTermDoesNotMakeItTheOwnersWord(@TempDir Path site) throws IOException {
+        Path file = site.resolve("policy.json");
+        SitePolicy.OPEN.raisedTo(100).write(file);
+
+        RunFolderFormat.replaceOldDefault(file, false, new PrintWriter(Writer.nullWriter()));
+
+        assertThat(SitePolicy.read(file).needsApprovals()).isTrue();
+        assertThat(SitePolicy.read(file).threshold()).isEqualTo(100);
+    }
+
+    @Test
     void itsReplacementAdmitsThisLibraryThoughAnOldSiteHasNotedItsOwn(@TempDir Path site) throws IOException {
         Path file = site.resolve("policy.json");
         SitePolicy.OPEN.write(file);
