@@ -9,14 +9,28 @@ import java.util.stream.LongStream;
  * @param threshold the fewest rows that may be told apart from the rest
  */
 public record PartRules(int threshold) {
+    /** What is summed over a set. */
+    public enum Term {
+        ONE,
+        COLUMN,
+        /**
+         * A count or a code, in a bin. Few small bins have enough rows off their commonest count, so such rows are exceptions only
+         * if they are also under a tenth of the bin.
+         */
+        CODE
+    }
+
     /** One set's rows in one part. */
     public final class Count {
+        private final Term term;
         private final Variety values;
         private final long[] hiding;
         private final Variety[] hidingValues;
         private long rows;
 
-        private Count(boolean sumsColumn, int rewrites) {
+        private Count(Term term, int rewrites) {
+            boolean sumsColumn = term != Term.ONE;
+            this.term = term;
             this.values = sumsColumn ? new Variety(threshold) : null;
             this.hiding = new long[rewrites];
             this.hidingValues = new Variety[sumsColumn ? rewrites : 0];
@@ -40,25 +54,31 @@ public record PartRules(int threshold) {
         }
 
         public boolean isThin() {
-            return PartRules.this.isThin(rows) || (values != null && new Rules(threshold).nearlyConstant(values));
+            return PartRules.this.isThin(rows) || (values != null && hasExceptions(values));
         }
 
         /** Whether enough of the rows are new to hide any that each rewrite has dropped or changed. */
         public boolean hidesChanges() {
             return hiding.length == 0
                     || (LongStream.of(hiding).allMatch(own -> own >= threshold)
-                            && Arrays.stream(hidingValues).allMatch(own -> own.varied() || values.constant()));
+                            && Arrays.stream(hidingValues)
+                                    .allMatch(own -> values.constant() || !(own.constant() || hasExceptions(own))));
         }
 
         /** No further row can make it fail. */
         public boolean isFull() {
             return (values == null ? rows >= threshold : values.varied()) && hidesChanges();
         }
+
+        private boolean hasExceptions(Variety some) {
+            return new Rules(threshold).nearlyConstant(some)
+                    && (term != Term.CODE || 10 * some.exceptions() < some.rows());
+        }
     }
 
     /** @param rewrites how many of the sum's datasets have had rows dropped, changed or moved */
-    public Count newCount(boolean sumsColumn, int rewrites) {
-        return new Count(sumsColumn, rewrites);
+    public Count newCount(Term term, int rewrites) {
+        return new Count(term, rewrites);
     }
 
     public boolean isThin(long rows) {

@@ -56,6 +56,7 @@ final class Lender implements AutoCloseable {
     /** By term, the ids of the rows behind each cell that has left, with the first call that asked for it. */
     final Map<String, Map<BitSet, String>> released = new TreeMap<>();
 
+    private final Map<String, List<BitSet>> incomesOfCalls = new TreeMap<>();
     private final SiteId name;
     private final Path root;
     private final PolicyFile policy;
@@ -143,6 +144,34 @@ final class Lender implements AutoCloseable {
         })));
     }
 
+    /** Among the rows from this id on. Grows a union from each total of a call, and holds it against every other call's. */
+    void assertIncomesDifferByNoneOrEnough(int firstId) {
+        int threshold = policy.current().threshold();
+        incomesOfCalls.forEach((call, some) -> incomesOfCalls.forEach((second, others) -> {
+            for (BitSet start : some) {
+                BitSet union = start.get(firstId, book.size());
+                for (int round = 0; round < 3; round++) {
+                    BitSet nearest = nearestUnion(others, union, firstId, 2);
+                    nearest.xor(union);
+                    if (!nearest.isEmpty() && nearest.cardinality() < threshold) {
+                        fail("%d rows lie between the totals of %s, and of %s", nearest.cardinality(), call, second);
+                    }
+                    union = nearestUnion(some, nearestUnion(others, union, firstId, 25), firstId, 2);
+                }
+            }
+        }));
+    }
+
+    /** Of the cells that have more than one in so many of their rows in the target. */
+    private BitSet nearestUnion(List<BitSet> cells, BitSet target, int firstId, int oneIn) {
+        BitSet union = new BitSet();
+        cells.stream()
+                .map(cell -> cell.get(firstId, book.size()))
+                .filter(cell -> oneIn * cell.stream().filter(target::get).count() > cell.cardinality())
+                .forEach(union::or);
+        return union;
+    }
+
     private void note(Fragment.Sums sums, Map<DatasetName, Matrix> data, String call) {
         List<Loan> loans = List.copyOf(book.values());
         List<Matrix> filters = sums.cohort().filters().stream()
@@ -171,6 +200,9 @@ final class Lender implements AutoCloseable {
             if (!ofDefaults && (counts || ofIncomes)) {
                 released.computeIfAbsent(counts ? "count" : "income", _ -> new LinkedHashMap<>())
                         .putIfAbsent(ids, call);
+            }
+            if (ofIncomes) {
+                incomesOfCalls.computeIfAbsent(call, _ -> new ArrayList<>()).add(ids);
             }
         }
     }

@@ -39,7 +39,7 @@ final class ColumnRule {
 
     /** @param roots its operands, and those of its filters that are no declared segments */
     boolean readsNearCopy(Fragment fragment, List<RecipeColumn> roots) {
-        Table first = firstBeside(fragment);
+        Table first = firstBeside(fragment.cohort().base());
         Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
         if (copies.isEmpty()) {
             return false;
@@ -59,7 +59,7 @@ final class ColumnRule {
             // The gate withholds such a cell of a table, and the others are no polynomials.
             case Fragment.Moments _, Fragment.Extremes _, Fragment.LogisticPath _, Fragment.Curvature _ -> List.of();
         };
-        Table first = firstBeside(fragment);
+        Table first = firstBeside(fragment.cohort().base());
         Set<Set<StoredColumn>> pairs =
                 sides.isEmpty() ? Set.of() : counts.apply(first).rarePairs(segments, rules, () -> findRarePairs(first));
         if (pairs.isEmpty()) {
@@ -74,6 +74,19 @@ final class ColumnRule {
                                         .allMatch(column -> some.contains(column) || others.contains(column)))));
     }
 
+    /** Of a table's borrowers. A near copy is none unless cohorts may test it, since nobody can sum by it. */
+    Groupings groupingsOf(Table table) {
+        DatasetName dataset = table.holding().dataset();
+        Table first = firstBeside(dataset);
+        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
+        return new Groupings(
+                segments.columnsBeside(dataset).stream()
+                        .filter(column -> !copies.contains(column) || segments.isDeclared(column))
+                        .toList(),
+                snapshot,
+                segments);
+    }
+
     boolean isAmount(StoredColumn column) {
         Table table = column.tableIn(snapshot);
         return counts.apply(table).isAmount(table, column.index());
@@ -84,8 +97,7 @@ final class ColumnRule {
         return amountsBefore.computeIfAbsent(
                 column,
                 _ -> (isAmount(column) ? before(column) : Stream.<StoredColumn>empty())
-                        .filter(other ->
-                                !Segments.hasLevels(other.declarationIn(snapshot)) && !other.isFlagIn(snapshot))
+                        .filter(other -> !other.hasLevelsIn(snapshot))
                         .map(other -> recipes.computeIfAbsent(other, StoredColumn::recipe))
                         .toList());
     }
@@ -145,8 +157,7 @@ final class ColumnRule {
     }
 
     /** What concerns all the datasets of some borrowers is remembered with the first of them. */
-    private Table firstBeside(Fragment fragment) {
-        return snapshot.tables()
-                .get(segments.beside(fragment.cohort().base()).getFirst().dataset());
+    private Table firstBeside(DatasetName dataset) {
+        return snapshot.tables().get(segments.beside(dataset).getFirst().dataset());
     }
 }

@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /** How many of some rows have a variable up to each of some bounds, and how many lack it. */
 final class Distribution {
@@ -11,8 +12,12 @@ final class Distribution {
 
     private long gaps;
 
-    /** @param bounds finite, and in order */
-    Distribution(double[] bounds, boolean mayHaveGaps) {
+    /** @param bounds finite */
+    Distribution(DoubleStream bounds, boolean mayHaveGaps) {
+        this(bounds.map(bound -> bound + 0.0).distinct().sorted().toArray(), mayHaveGaps);
+    }
+
+    private Distribution(double[] bounds, boolean mayHaveGaps) {
         this.bounds = bounds;
         this.mayHaveGaps = mayHaveGaps;
         this.tree = new long[bounds.length + 2];

@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
@@ -38,6 +39,20 @@ record Division(
     /** A count takes up to 1 kB, as 256 cells of a cross table do. */
     private static final int COUNTS_AT_ONCE = 1 << 13;
 
+    /** Takes a table's rows from the last backwards. */
+    interface Tally {
+        Stream<RowExpr> recipes();
+
+        /** Adds a run of one block's rows. */
+        void add(BlockValues block, int[] partOf, long firstRow, int from, int to);
+
+        /** Judges the rows that have been added, which begin at this one: those since an earlier version, or all. */
+        void judge(long firstRow);
+
+        /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
+        boolean endsAt(long row, int partsHeld);
+    }
+
     boolean hasEarlierVersions() {
         return !batches.isEmpty() || !rewritten.isEmpty();
     }
@@ -50,6 +65,11 @@ record Division(
 
     Division ofAllParts() {
         return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, rewritten);
+    }
+
+    /** Only the parts and the batches. */
+    Division plain() {
+        return new Division(snapshot, table, parts, parts, SummedSet.ALL, end, batches, List.of());
     }
 
     Division endingAt(long row) {
@@ -101,37 +121,38 @@ record Division(
     }
 
     /** @param partsHeld a set that has enough rows in so many parts needs no more reading, and most soon have */
-    void count(List<PartTally> tallies, int partsHeld) {
-        List<PartTally> together = new ArrayList<>();
+    void count(List<? extends Tally> tallies, int partsHeld) {
+        List<Tally> together = new ArrayList<>();
         Set<RowExpr> recipes = new HashSet<>();
-        for (PartTally tally : tallies) {
+        for (Tally tally : tallies) {
             if (recipes.size() >= RECIPES_AT_ONCE
                     || together.size() * (partsHeld + withAllSegments.count() / 256) >= COUNTS_AT_ONCE) {
                 countAndClear(together, partsHeld);
                 recipes.clear();
             }
             together.add(tally);
-            tally.set().recipes().forEach(recipes::add);
+            tally.recipes().forEach(recipes::add);
         }
         countAndClear(together, partsHeld);
     }
 
-    private void countAndClear(List<PartTally> open, int partsHeld) {
+    private void countAndClear(List<Tally> open, int partsHeld) {
         try (ColumnReader reader = new ColumnReader()) {
             for (int index = (int) ((end - 1) / Table.BLOCK_ROWS); !open.isEmpty(); index--) {
                 List<RowExpr> recipes = new ArrayList<>(withAllSegments.recipes());
                 recipes.addAll(cohort.nonZero());
-                open.forEach(tally -> tally.set().recipes().forEach(recipes::add));
+                open.forEach(tally -> tally.recipes().forEach(recipes::add));
                 add(reader.values(recipes, snapshot, table, index), (long) index * Table.BLOCK_ROWS, open, partsHeld);
             }
         }
     }
 
-    private void add(BlockValues block, long firstRow, List<PartTally> open, int partsHeld) {
+    private void add(BlockValues block, long firstRow, List<Tally> open, int partsHeld) {
+        int[] partOf = block.partsAmong(parts);
         for (long next = Math.min(end, firstRow + block.rows()); next > firstRow; ) {
             long start = Math.max(firstRow, Objects.requireNonNullElse(batches.lower(next), 0L));
-            for (PartTally tally : open) {
-                tally.add(block, firstRow, (int) (start - firstRow), (int) (next - firstRow));
+            for (Tally tally : open) {
+                tally.add(block, partOf, firstRow, (int) (start - firstRow), (int) (next - firstRow));
                 if (start == 0 || batches.contains(start)) {
                     tally.judge(start);
                 }

@@ -2,6 +2,8 @@ package org.larkspur.site.policy;
 
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
@@ -30,20 +32,25 @@ record LevelSet(RowExpr variable, int first, int gaps, BitSet taken) implements 
 
     @Override
     public boolean isAllowedBy(Distribution rows, Distribution counted, int threshold) {
+        BitSet pool = poolOf(first, gaps, code -> rowsOf(code, counted), code -> rowsOf(code, rows) > 0, threshold);
+        return !pool.intersects(taken) || pool.stream().allMatch(taken::get);
+    }
+
+    /** The codes that must stay together. */
+    static BitSet poolOf(int first, int gaps, IntToLongFunction counted, IntPredicate hasRows, int threshold) {
         BitSet pool = new BitSet();
         IntStream.rangeClosed(first, gaps)
-                .filter(code -> rowsOf(code, rows) > 0 && rowsOf(code, counted) < threshold)
+                .filter(code -> hasRows.test(code) && counted.applyAsLong(code) < threshold)
                 .forEach(pool::set);
-        if (!pool.isEmpty()
-                && pool.stream().mapToLong(code -> rowsOf(code, counted)).sum() < threshold) {
+        if (!pool.isEmpty() && pool.stream().mapToLong(counted).sum() < threshold) {
             int place = pool.get(gaps) ? first : pool.nextSetBit(0);
             IntStream.rangeClosed(first, gaps)
-                    .filter(code -> rowsOf(code, counted) >= threshold)
+                    .filter(code -> counted.applyAsLong(code) >= threshold)
                     .boxed()
                     .min(Comparator.comparingInt(code -> code == gaps ? gaps : Math.abs(code - place)))
                     .ifPresent(pool::set);
         }
-        return !pool.intersects(taken) || pool.stream().allMatch(taken::get);
+        return pool;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
@@ -39,6 +40,7 @@ final class PartCounts {
 
     private final Map<Question, Census> censuses = new ConcurrentHashMap<>();
     private final Map<Question, Optional<PartTally.Thin>> findings = new ConcurrentHashMap<>();
+    private final Map<Question, Optional<PartTally.Thin>> unions = new ConcurrentHashMap<>();
     private final Map<Question, Set<StoredColumn>> nearCopies = new ConcurrentHashMap<>();
     private final Map<Question, Set<Set<StoredColumn>>> rarePairs = new ConcurrentHashMap<>();
     private final Map<Question, Long> ends = new ConcurrentHashMap<>();
@@ -52,7 +54,7 @@ final class PartCounts {
         return withRoom(censuses).computeIfAbsent(new Question(division.lineage(), least), _ -> {
             PartTally all = new PartTally(SummedSet.ALL, division, new PartRules(least), 0);
             read(() -> division.count(List.of(all), (int) division.parts().mostHeld(division.snapshot())));
-            return new Census(all.partsWithRows(), all.thin());
+            return new Census(all.partsWithRows().cardinality(), all.thin());
         });
     }
 
@@ -103,6 +105,39 @@ final class PartCounts {
                     }
                 }));
         return refused;
+    }
+
+    /** Those of the tests that nearly coincide with another column's groups in some part. */
+    Map<RowExpr, PartTally.Thin> coincidingAmong(
+            Set<RowExpr> tests, Division division, Segments segments, int threshold, Supplier<Coincidences> search) {
+        Lineage context = Lineage.of("coincidence")
+                .add(division.lineage())
+                .add(segments.lineage())
+                .build();
+        BiFunction<String, RowExpr, Question> questionOf = (kind, recipe) ->
+                new Question(Lineage.of(kind).add(context).add(recipe.lineage()).build(), threshold);
+        Map<RowExpr, PartTally.Thin> near = new HashMap<>();
+        List<RowExpr> open = new ArrayList<>();
+        for (RowExpr test : tests) {
+            Optional.ofNullable(findings.get(questionOf.apply("test", test)))
+                    .ifPresentOrElse(known -> known.ifPresent(place -> near.put(test, place)), () -> open.add(test));
+        }
+        if (!open.isEmpty()) {
+            Coincidences coincidences = search.get();
+            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions = column -> withRoom(unions)
+                    .computeIfAbsent(questionOf.apply("unions", column.recipe()), _ -> coincidences.ofUnions(column));
+            read(() -> coincidences
+                    .ofTests(open)
+                    .forEach((test, found) -> found.or(
+                                    () -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
+                                            .filter(tested -> tested.size() == 1)
+                                            .flatMap(tested -> ofUnions.apply(
+                                                    tested.iterator().next())))
+                            .ifPresent(place -> near.put(test, place))));
+            open.forEach(test ->
+                    withRoom(findings).put(questionOf.apply("test", test), Optional.ofNullable(near.get(test))));
+        }
+        return near;
     }
 
     /** Without the batches that came after the cohort's last row. */

@@ -45,7 +45,7 @@ final class PartJudge {
     private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
 
     /** The sets behind the fragment at one position of the step. */
-    private record Sum(int position, boolean isProbe, List<SummedSet> sets, List<Split> splits) {}
+    private record Sum(int position, boolean isProbe, List<SummedSet> sets, List<Split> splits, Set<RowExpr> tests) {}
 
     private final Snapshot snapshot;
     private final Segments segments;
@@ -135,15 +135,34 @@ final class PartJudge {
             return Optional.of(Refusal.NEAR_COPY);
         } else if (partsOfJob.isEmpty() && columns.mixesRarePair(fragment)) {
             return Optional.of(Refusal.FEW_ROWS_IN_PAIR);
-        } else if (reach == GateProbe.Reach.SITE
-                || (!isDivided
-                        && ((GateProbe.is(fragment) && reach == GateProbe.Reach.COHORT)
-                                || steps.stream().noneMatch(step -> step.op().isLogical())))) {
+        } else if (reach == GateProbe.Reach.SITE) {
             return Optional.empty();
         }
         SummedSets summed = new SummedSets(fragment, filters, snapshot, columns);
-        Set<SummedSet> sets = summed.behind(released);
         boolean onlyCounts = countsRows(fragment) && reach != GateProbe.Reach.JOB;
+        GroupingTests grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
+        boolean sumsEachAlone = filters.isEmpty() && fragment.operands().size() == 1 && reach != GateProbe.Reach.JOB;
+        Set<RowExpr> tests = grouping.among(
+                summed.testsAndColumnsBeneath(
+                        sumsEachAlone
+                                ? roots.stream().filter(grouping::mixesColumns).toList()
+                                : roots),
+                onlyCounts);
+        if (cannotBeRead(steps)) {
+            tests.removeIf(test -> cannotBeRead(RowExpr.inputsFirst(List.of(test))));
+        }
+        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests);
+        if (reach == GateProbe.Reach.JOB) {
+            // What is chance in each small part may be none in all of them together.
+            sums.computeIfAbsent(divisionOf(fragment, own, cohort), _ -> new ArrayList<>())
+                    .add(testsAlone);
+        } else if (!isDivided
+                && ((GateProbe.is(fragment) && reach == GateProbe.Reach.COHORT)
+                        || steps.stream().noneMatch(step -> step.op().isLogical()))) {
+            sums.computeIfAbsent(division, _ -> new ArrayList<>()).add(testsAlone);
+            return Optional.empty();
+        }
+        Set<SummedSet> sets = summed.behind(released);
         if (!onlyCounts) {
             sets.addAll(summed.gapsBeneath(roots));
         }
@@ -167,7 +186,7 @@ final class PartJudge {
                     .filter(set -> lowestRowOf(set, each) < each.table().rows())
                     .toList();
             sums.computeIfAbsent(each, _ -> new ArrayList<>())
-                    .add(new Sum(position, GateProbe.is(fragment), counted, splits));
+                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests));
         }
         return Optional.empty();
     }
@@ -194,6 +213,17 @@ final class PartJudge {
                 division,
                 rules.threshold(),
                 partsHeld);
+        Map<RowExpr, PartTally.Thin> near = known.coincidingAmong(
+                sums.stream()
+                        .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
+                                && sum.splits.stream().noneMatch(refused::containsKey))
+                        .flatMap(sum -> sum.tests.stream())
+                        .collect(Collectors.toSet()),
+                division.plain(),
+                segments,
+                rules.threshold(),
+                () -> new Coincidences(
+                        division.plain(), columns.groupingsOf(division.table()), rules.threshold(), partsHeld));
         Set<String> places = new TreeSet<>();
         for (Sum sum : sums) {
             Optional<PartTally.Thin> ofSet =
@@ -203,6 +233,10 @@ final class PartJudge {
                             .filter(refused::containsKey)
                             .findFirst()
                             .map(refused::get))
+                    .or(() -> sum.tests.stream()
+                            .filter(near::containsKey)
+                            .findFirst()
+                            .map(near::get))
                     .ifPresent(place -> {
                         verdicts.set(sum.position, new Verdict.Refused(refusalOf(place, division, undivided)));
                         if (!sum.isProbe) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Table;
@@ -14,7 +16,7 @@ import org.larkspur.site.store.Table;
  * Counts the rows of one set in each part, from a table's last row backwards. At the first row of a batch it thus has the
  * rows that are new since the version before that batch.
  */
-final class PartTally {
+final class PartTally implements Division.Tally {
     /** A part has a few of the set's rows, but not enough, from this row on. */
     record Thin(int part, long firstRow, boolean isOfNewRows, boolean isNearCopy) {
         Thin(int part, long firstRow, boolean isOfNewRows) {
@@ -32,7 +34,7 @@ final class PartTally {
     private final BitSet fullParts = new BitSet();
     private Optional<Thin> thin = Optional.empty();
     private boolean meetsCohort;
-    private int partsWithRows;
+    private final BitSet partsWithRows = new BitSet();
 
     /** Held only while rows are added, and only if the site declares other segments than the sum's. */
     private CrossTable crossTable;
@@ -54,14 +56,19 @@ final class PartTally {
         return thin;
     }
 
-    /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
-    boolean endsAt(long row, int partsHeld) {
+    @Override
+    public Stream<RowExpr> recipes() {
+        return set.recipes();
+    }
+
+    @Override
+    public boolean endsAt(long row, int partsHeld) {
         boolean ends = row <= lowestRow
                 || thin.isPresent()
                 || (fullParts.cardinality() == partsHeld
                         && (crossTable == null || crossTable.isSettled(division.snapshot())));
         if (ends) {
-            partsWithRows = counts.size();
+            counts.keySet().forEach(partsWithRows::set);
             forgetRows();
         }
         return ends;
@@ -75,13 +82,12 @@ final class PartTally {
     }
 
     /** Once the count has ended. It is exact unless the set is thin. */
-    int partsWithRows() {
+    BitSet partsWithRows() {
         return partsWithRows;
     }
 
-    /** Adds a run of one block's rows. */
-    void add(BlockValues block, long firstRow, int from, int to) {
-        int[] partOf = block.partsAmong(division.parts());
+    @Override
+    public void add(BlockValues block, int[] partOf, long firstRow, int from, int to) {
         BitSet members = block.membersOf(set);
         members.clear(0, from);
         members.clear(to, Table.BLOCK_ROWS);
@@ -106,7 +112,7 @@ final class PartTally {
             }
             if (summed == null || !Double.isNaN(summed[row])) {
                 PartRules.Count count =
-                        counts.computeIfAbsent(partOf[row], _ -> rules.newCount(summed != null, rewrites.size()));
+                        counts.computeIfAbsent(partOf[row], _ -> rules.newCount(set.term(), rewrites.size()));
                 count.add(summed == null ? 0 : summed[row]);
                 for (int i = 0; i < rewrites.size(); i++) {
                     if (rewrites.get(i).hidesChanges(firstRow + row)) {
@@ -118,8 +124,8 @@ final class PartTally {
         }
     }
 
-    /** Judges the rows that have been added, which begin at this one. */
-    void judge(long firstRow) {
+    @Override
+    public void judge(long firstRow) {
         if (!meetsCohort) {
             // The version before these rows had the same sum, and its other answers could be subtracted from this one.
             forgetRows();

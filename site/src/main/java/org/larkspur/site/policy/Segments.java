@@ -64,8 +64,12 @@ final class Segments {
     List<StoredColumn> columnsBeside(DatasetName dataset) {
         return beside(dataset).stream()
                 .flatMap(StoredColumn::allOf)
-                .sorted(Comparator.comparing(column -> cutsOf(column).isEmpty()))
+                .sorted(Comparator.comparing(column -> !isDeclared(column)))
                 .toList();
+    }
+
+    boolean isDeclared(StoredColumn column) {
+        return cutsOf(column).isPresent();
     }
 
     /** Equal for policies that declare the same segments of the same datasets. */

@@ -83,12 +83,7 @@ final class SplitTally {
         this.rewrites = division.rewrites();
         this.threshold = threshold;
         this.none = new Distribution(
-                splits.stream()
-                        .flatMapToDouble(Split::bounds)
-                        .map(bound -> bound + 0.0)
-                        .distinct()
-                        .sorted()
-                        .toArray(),
+                splits.stream().flatMapToDouble(Split::bounds),
                 StoredColumn.of(variable).stream().allMatch(column -> column.gapsIn(division.snapshot()) > 0));
         List<RowExpr> recipes = new ArrayList<>(division.parts().recipes());
         recipes.add(variable);

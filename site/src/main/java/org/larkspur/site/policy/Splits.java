@@ -43,6 +43,13 @@ final class Splits {
         bases.put(ProcedureShapes.plainOf(curve), new Base(base, kind));
     }
 
+    /** Whether it is a listed formula, a curve or a curve's base. */
+    boolean isNamed(RowExpr variable) {
+        return listed.contains(variable)
+                || bases.containsKey(variable)
+                || bases.values().stream().anyMatch(base -> base.recipe.equals(variable));
+    }
+
     List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot, Segments segments) {
         List<Split> found = new ArrayList<>();
         var _ = RecipeColumn.beneath(roots, step -> {

@@ -55,6 +55,11 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
         return tableIn(snapshot).statistics(index).isFlag(tableIn(snapshot).rows());
     }
 
+    /** Text, or a flag however it is declared. */
+    boolean hasLevelsIn(Snapshot snapshot) {
+        return Segments.hasLevels(declarationIn(snapshot)) || isFlagIn(snapshot);
+    }
+
     @Override
     public int compareTo(StoredColumn other) {
         return Comparator.comparing(StoredColumn::dataset)

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.PartRules;
 
 /**
  * Rows that a sum tells apart from the others. Each recipe has one column.
@@ -15,19 +16,20 @@ import org.larkspur.algebra.rows.RowExpr;
  * @param summed a column that is summed over the set, and so must not have one value in all but a few of its rows
  * @param earlier nor may it equal one of these in all but a few
  */
-record SummedSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed, List<RowExpr> earlier) {
+record SummedSet(
+        Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed, PartRules.Term term, List<RowExpr> earlier) {
     static final SummedSet ALL = where(Set.of());
 
     static SummedSet where(Set<RowExpr> nonZero) {
-        return new SummedSet(nonZero, Set.of(), Optional.empty(), List.of());
+        return new SummedSet(nonZero, Set.of(), Optional.empty(), PartRules.Term.ONE, List.of());
     }
 
     static SummedSet outside(Set<RowExpr> zero) {
-        return new SummedSet(Set.of(), zero, Optional.empty(), List.of());
+        return new SummedSet(Set.of(), zero, Optional.empty(), PartRules.Term.ONE, List.of());
     }
 
-    SummedSet summing(RowExpr column, List<RowExpr> unlike) {
-        return new SummedSet(nonZero, zero, Optional.of(column), unlike);
+    SummedSet summing(RowExpr column, PartRules.Term kind, List<RowExpr> unlike) {
+        return new SummedSet(nonZero, zero, Optional.of(column), kind, unlike);
     }
 
     Stream<RowExpr> recipes() {
@@ -36,8 +38,11 @@ record SummedSet(Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summ
 
     /** A name that keeps none of the recipes alive. */
     Lineage nameWithin(Lineage context) {
-        Lineage.Builder name =
-                Lineage.of("row set").add(context).add(nonZero.size()).add(zero.size());
+        Lineage.Builder name = Lineage.of("row set")
+                .add(context)
+                .add(nonZero.size())
+                .add(zero.size())
+                .add(term.name());
         Stream.of(nonZero.stream(), zero.stream(), summed.stream())
                 .forEach(some -> some.map(RowExpr::lineage).sorted().forEach(name::add));
         earlier.forEach(column -> name.add(column.lineage()));

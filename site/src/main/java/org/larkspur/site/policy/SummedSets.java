@@ -21,6 +21,7 @@ import org.larkspur.algebra.fragment.Partial;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.PartRules;
 import org.larkspur.gate.filter.Exemptions;
 import org.larkspur.site.store.Snapshot;
 
@@ -100,6 +101,7 @@ final class SummedSets {
                 .filter(this::isTest)
                 .map(test -> SummedSet.ALL.summing(
                         test.recipe(),
+                        PartRules.Term.COLUMN,
                         columns.gapsBefore(test.logic().stream()
                                 .filter(RecipeColumn::testsGaps)
                                 .flatMap(step -> step.storedBeneath().stream())
@@ -108,20 +110,28 @@ final class SummedSets {
                 .toList();
     }
 
+    /** Those that the roots are made of, a column whose gaps are filled among them. */
+    List<RecipeColumn> testsAndColumnsBeneath(List<RecipeColumn> roots) {
+        return RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column)).stream()
+                .map(column -> isFilled(column) ? column.inputs().getLast() : column)
+                .filter(column -> isTest(column) || isStored(column))
+                .toList();
+    }
+
     /** The bin that a one-hot encoding leaves out follows from the others, and so does each sum over it. */
     private void addLeftOver() {
-        record Bins(Set<StoredColumn> tested, Optional<RowExpr> summed, List<RowExpr> earlier) {}
+        record Bins(Set<StoredColumn> tested, Optional<RowExpr> summed, PartRules.Term term, List<RowExpr> earlier) {}
         Map<RowExpr, Set<StoredColumn>> read = new HashMap<>();
         Map<Bins, Set<RowExpr>> tests = new HashMap<>();
         for (SummedSet set : sets) {
             for (RowExpr test : set.zero()) {
                 Set<StoredColumn> tested =
                         read.computeIfAbsent(test, _ -> RecipeColumn.of(test, 0).storedBeneath());
-                tests.computeIfAbsent(new Bins(tested, set.summed(), set.earlier()), _ -> new HashSet<>())
+                tests.computeIfAbsent(new Bins(tested, set.summed(), set.term(), set.earlier()), _ -> new HashSet<>())
                         .add(test);
             }
         }
-        tests.forEach((bins, own) -> sets.add(new SummedSet(Set.of(), own, bins.summed, bins.earlier)));
+        tests.forEach((bins, own) -> sets.add(new SummedSet(Set.of(), own, bins.summed, bins.term, bins.earlier)));
     }
 
     private void addEachAlone(List<RecipeColumn> roots) {
@@ -161,18 +171,20 @@ final class SummedSets {
         for (RowExpr factor : product) {
             Set<RowExpr> others = new HashSet<>(selecting);
             others.remove(factor);
-            if (StoredColumn.of(factor)
-                    .filter(stored -> others.isEmpty() || columns.isAmount(stored))
-                    .isPresent()) {
-                List<RowExpr> earlier =
-                        columns.amountsBefore(StoredColumn.of(factor).orElseThrow());
-                sets.add(SummedSet.where(others).summing(factor, earlier));
+            Optional<StoredColumn> stored =
+                    StoredColumn.of(factor).filter(column -> others.isEmpty() || !column.hasLevelsIn(snapshot));
+            if (stored.isPresent()) {
+                List<RowExpr> earlier = columns.amountsBefore(stored.get());
+                PartRules.Term term = others.isEmpty() || columns.isAmount(stored.get())
+                        ? PartRules.Term.COLUMN
+                        : PartRules.Term.CODE;
+                sets.add(SummedSet.where(others).summing(factor, term, earlier));
                 // Only beside a 0/1 factor does the sum over the other rows follow by subtraction.
                 if (others.size() == 1
                         && others.stream()
                                 .flatMap(other -> StoredColumn.of(other).stream())
                                 .allMatch(other -> other.isFlagIn(snapshot))) {
-                    sets.add(SummedSet.outside(others).summing(factor, earlier));
+                    sets.add(SummedSet.outside(others).summing(factor, term, earlier));
                 }
             }
         }

@@ -29,7 +29,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
-import org.larkspur.testing.KnownIssue;
 
 /** The gate would clear every sum here. */
 class PartRuleTest {
@@ -375,7 +374,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: two flags may be near copies within one segment", symptom = "the sum left")
     void twoFlagsMayNotBeNearCopiesInASegment() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> {
@@ -388,7 +386,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X8: a count gives its one exception in a bin", symptom = "the sum left")
     void aCountHidesNoExceptionInABin() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] = key == 1 ? 7 : row[DEBT] < 50 ? 1 : 2);
@@ -398,7 +395,15 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: the bins of two columns may nearly coincide", symptom = "the sum left")
+    void aCountThatVariesAsCountsDoIsSummedInASmallBin() throws IOException {
+        add(0, 3000);
+        book.values().forEach(row -> row[OTHER] = random.nextInt(1, 4));
+        open(50, "");
+
+        assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 2).zip(BinaryOp.MULTIPLY, site.column("other"))));
+    }
+
+    @Test
     void theZerosOfTwoColumnsMayNotNearlyCoincide() throws IOException {
         add(0, 3000);
         book.headMap(600L).values().forEach(row -> row[DEBT] = 0);

@@ -1,0 +1,60 @@
+package org.larkspur.site.policy;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.store.Snapshot;
+
+/** Reads from recipes the bins, edges, levels and flags of one column by which other columns are summed or counted. */
+record GroupingTests(Splits splits, Snapshot snapshot, Segments segments) {
+    /** Whether the sum of this recipe tells more than one variable's own distribution. */
+    boolean mixesColumns(RecipeColumn root) {
+        return !isOfOneVariable(root) && root.storedBeneath().size() > 1;
+    }
+
+    /**
+     * @param factors tests and stored columns
+     * @param onlyCounts a number's gaps may then be told apart, since its mean needs their count
+     */
+    Set<RowExpr> among(List<RecipeColumn> factors, boolean onlyCounts) {
+        List<RecipeColumn> found =
+                RecipeColumn.beneath(factors, step -> !step.step().op().isLogical() || isOfOneVariable(step)).stream()
+                        .filter(this::isOfOneVariable)
+                        .toList();
+        Set<RowExpr> tests = new HashSet<>();
+        found.stream()
+                .filter(test -> !onlyCounts || hasLevels(test))
+                .forEach(test -> tests.add(
+                        test.stored().isPresent() ? test.recipe().zip(BinaryOp.EQUAL, RowExpr.ONE) : test.recipe()));
+        for (Split split :
+                splits.beneath(found.stream().filter(test -> !hasLevels(test)).toList(), snapshot, segments)) {
+            if (split instanceof Edge(RowExpr variable, double at, var _)) {
+                tests.add(variable.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(at)));
+                if (RecipeColumn.of(variable, 0).storedBeneath().stream()
+                        .anyMatch(column -> column.gapsIn(snapshot) >= SitePolicy.LEAST_THRESHOLD)) {
+                    tests.add(variable.zip(BinaryOp.GREATER, RowExpr.constant(at)));
+                }
+            }
+        }
+        return tests;
+    }
+
+    private boolean hasLevels(RecipeColumn test) {
+        return test.storedBeneath().stream().allMatch(column -> column.hasLevelsIn(snapshot));
+    }
+
+    /** A stored flag, or a test of one column or of one formula that the call names. A model's score of several is none. */
+    private boolean isOfOneVariable(RecipeColumn test) {
+        if (!test.step().op().isLogical()) {
+            return test.stored().filter(column -> column.hasLevelsIn(snapshot)).isPresent();
+        }
+        List<RecipeColumn> values = test.logic().stream()
+                .filter(step -> !step.step().op().isLogical() && step.step().variesByRow())
+                .toList();
+        return values.size() == 1
+                && (test.storedBeneath().size() == 1
+                        || splits.isNamed(values.getFirst().recipe()));
+    }
+}

@@ -1,0 +1,107 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.site.store.Snapshot;
+
+/**
+ * All the ways to group some borrowers, in the order in which they keep their groups where two nearly coincide: declared segments,
+ * flags, texts with the most levels first, counts and codes, and other numbers. A number loses only an edge by giving way, where a
+ * flag would be lost whole.
+ */
+final class Groupings {
+    private record Entry(StoredColumn column, Grouping grouping) {}
+
+    private final Snapshot snapshot;
+    private final Segments segments;
+    private final List<Entry> inOrder = new ArrayList<>();
+
+    Groupings(List<StoredColumn> columns, Snapshot snapshot, Segments segments) {
+        this.snapshot = snapshot;
+        this.segments = segments;
+        for (StoredColumn column : columns) {
+            inOrder.add(new Entry(column, of(column)));
+            if (inOrder.getLast().grouping instanceof Grouping.Bins(RowExpr value, List<Double> cuts)
+                    && !cuts.isEmpty()) {
+                RowExpr gaps = value.zip(BinaryOp.MULTIPLY, RowExpr.constant(0));
+                inOrder.add(new Entry(
+                        column,
+                        new Grouping.Cohorts(cutsOf(column).reduce(gaps, (sum, cut) -> sum.zip(BinaryOp.ADD, cut)))));
+            }
+        }
+        inOrder.sort(Comparator.comparingDouble(this::rankOf));
+    }
+
+    Grouping of(StoredColumn column) {
+        RowExpr recipe = column.recipe();
+        int levels = column.declarationIn(snapshot).levels().size();
+        if (levels > 0) {
+            return new Grouping.Levels(recipe, 1, levels + 1);
+        }
+        return column.hasLevelsIn(snapshot)
+                ? new Grouping.Levels(recipe, 0, 2)
+                : new Grouping.Bins(recipe, segments.cutsOf(recipe));
+    }
+
+    /** Those to which a test of a value that is made of these columns gives way. */
+    List<Grouping> before(Set<StoredColumn> tested) {
+        return entriesBefore(tested).map(Entry::grouping).toList();
+    }
+
+    /**
+     * The tests that no union of a column's levels or codes may nearly repeat. A region may be all but one row of several branches,
+     * though no one branch is near it.
+     */
+    List<RowExpr> coarserThan(StoredColumn column) {
+        boolean hasUnions = of(column) instanceof Grouping.Levels levels ? !isFlag(levels) : isCode(column);
+        return entriesBefore(Set.of(column))
+                .filter(entry -> hasUnions && (rankOf(entry) <= 1 || !column.hasLevelsIn(snapshot)))
+                .flatMap(entry -> switch (entry.grouping) {
+                    case Grouping.Levels(RowExpr value, int first, int gaps) ->
+                        IntStream.range(first, gaps)
+                                .mapToObj(code -> value.zip(BinaryOp.EQUAL, RowExpr.constant(code)));
+                    case Grouping.Cohorts _ -> cutsOf(entry.column);
+                    case Grouping.Bins _ -> Stream.empty();
+                })
+                .toList();
+    }
+
+    private Stream<Entry> entriesBefore(Set<StoredColumn> tested) {
+        return inOrder.stream()
+                .takeWhile(entry -> entry.grouping instanceof Grouping.Cohorts || !tested.equals(Set.of(entry.column)))
+                .filter(entry -> !tested.contains(entry.column));
+    }
+
+    private Stream<RowExpr> cutsOf(StoredColumn column) {
+        RowExpr value = column.recipe();
+        return segments.cutsOf(value).stream()
+                .flatMap(cut -> Stream.of(BinaryOp.GREATER_OR_EQUAL, BinaryOp.GREATER)
+                        .map(comparison -> value.zip(comparison, RowExpr.constant(cut))));
+    }
+
+    private double rankOf(Entry entry) {
+        return switch (entry.grouping) {
+            case Grouping.Cohorts _ -> 0;
+            case Grouping.Levels _ when segments.isDeclared(entry.column) -> 0;
+            case Grouping.Levels levels -> isFlag(levels) ? 1 : 2 + 1.0 / levels.gaps();
+            case Grouping.Bins _ -> isCode(entry.column) ? 3 : 4;
+        };
+    }
+
+    private static boolean isFlag(Grouping.Levels levels) {
+        return levels.gaps() - levels.first() <= 2;
+    }
+
+    /** By its range, since to be sure would take a pass over every such column. */
+    private boolean isCode(StoredColumn column) {
+        ColumnStatistics cells = column.tableIn(snapshot).statistics(column.index());
+        return cells.min() % 1 == 0 && cells.max() % 1 == 0 && cells.max() - cells.min() < Overlap.MOST_VALUES;
+    }
+}
