@@ -22,6 +22,7 @@ import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.gate.joint.Aspects;
 import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.MaskedOperand;
+import org.larkspur.gate.joint.RowParts;
 import org.larkspur.gate.joint.RowSubset;
 import org.larkspur.gate.joint.UncertainOverlaps;
 import org.larkspur.kernels.ring.RingMatrix;
@@ -33,6 +34,8 @@ import org.larkspur.protocol.masked.Masks;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.policy.PartRule;
+import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -146,7 +149,7 @@ final class Exchange {
 
     private AdditiveShare multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
-        JointGate joint = new JointGate(shape, agreedRules(theirs), firstNewRow(), peer, here.throttle());
+        JointGate joint = new JointGate(shape, agreedRules(theirs), parts(), peer, here.throttle());
         Masks pad = agreePad(peer);
         try {
             return joint.release(assignment.side(), gate.get(), this::range, new UnderMasks(peer, pad));
@@ -155,12 +158,14 @@ final class Exchange {
         }
     }
 
-    /** Of the lender's last batch, if it needs approvals. The partner's rows with those keys are as new. */
-    private long firstNewRow() {
-        List<Long> batches = base().history().batches();
-        return assignment.calls() && here.site().policy().current().needsApprovals() && !batches.isEmpty()
-                ? batches.getLast()
-                : 0;
+    /** Only the lender brings batches, since the partner's rows with those keys are as new. */
+    private RowParts parts() {
+        SitePolicy policy = here.site().policy().current();
+        return policy.needsApprovals()
+                ? new RowParts(
+                        PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
+                        assignment.calls() ? base().history().batches() : List.of())
+                : RowParts.ONE;
     }
 
     private final class UnderMasks implements JointGate.Protocol {

@@ -34,6 +34,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.ring.RingMatrix;
@@ -49,7 +50,6 @@ import org.larkspur.protocol.masked.Triples;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.testing.KnownIssue;
 
 /** Products that neither site can certify by itself, between two real sites. The test plays the dealer. */
 @Timeout(120)
@@ -162,15 +162,38 @@ class SecretCountTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "X4: a masked cell is not counted in earlier batches, or in parts",
-            symptom = "the product left")
     void underApprovalsAPartnersFlagNeedsEnoughRowsSinceEachVersion() throws Exception {
         lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
         lender.bring(DENSE, ONE);
         partner.bring(between(500, 1001), ONE);
 
         assertThat(build().replies()).as("the product left").contains(Refusal.FEW_SHARED_ROWS);
+    }
+
+    /** The cohort has two segments, and the product for the second alone would leave the rows of the first. */
+    @Test
+    void underApprovalsAPartnersFlagNeedsEnoughRowsInEachSegment() throws Exception {
+        Set<String> all = Set.of("*");
+        Map<String, Map<String, List<String>>> cuts = Map.of("data", Map.of("c0", List.of("2300", "2600")));
+        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, cuts, Set.of(), Map.of(), Map.of(), 0, 2));
+        lender.bring(DENSE, ONE, zip(NUMBER, BinaryOp.GREATER_OR_EQUAL, 2300));
+        partner.bring(between(2550, 2800), ONE);
+        assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
+
+        partner.bring(between(2551, 2800), ONE);
+        assertRefused(Refusal.FEW_SHARED_ROWS);
+    }
+
+    @Test
+    void underApprovalsAPartnersFlagNeedsEnoughRowsInEachFold() throws Exception {
+        Set<String> all = Set.of("*");
+        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, Map.of(), Set.of(7L), Map.of(), Map.of(), 0, 2));
+        lender.bring(DENSE, ONE, zip(RowExpr.of(new RowOp.RandomFold(4, 7), List.of(NUMBER)), BinaryOp.NOT_EQUAL, 1));
+        partner.bring(between(2500, 3000), ONE);
+        assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
+
+        partner.bring(between(2801, 3000), ONE);
+        assertRefused(Refusal.FEW_SHARED_ROWS);
     }
 
     /** Each way of leaving out the first rows of the other site's cohort is tried at both sites, with 49 and with 50. */

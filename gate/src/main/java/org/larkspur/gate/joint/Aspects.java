@@ -23,7 +23,7 @@ import org.larkspur.gate.view.ColumnView;
  *   <li>the plain columns, with no weight or pivot;
  *   <li>the factors that may be filters inside the operand;
  *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros;
- *   <li>the row's position in the product.
+ *   <li>the row's part, and its position in the product.
  * </ol>
  */
 public final class Aspects {
@@ -37,7 +37,7 @@ public final class Aspects {
     /** For each raw cell, the position of its value, counted from the first plain column. */
     private final int[] origins;
 
-    Aspects(MaskedOperand operand) {
+    Aspects(MaskedOperand operand, RowExpr part) {
         this.operand = operand;
         this.extras = new ArrayList<>(InnerFilter.vectorsIn(
                 List.of(operand.side().left(), operand.side().weight())));
@@ -46,6 +46,7 @@ public final class Aspects {
             throw Declined.because(Refusal.TOO_LARGE);
         }
         int[] unshifted = unshift();
+        extras.add(part);
         int[] moved = IntStream.range(0, columns())
                 .filter(col -> unshifted[col] != col || operand.pivots()[col] != 0)
                 .toArray();
@@ -79,6 +80,14 @@ public final class Aspects {
     IntStream factors() {
         int first = cells() + columns();
         return IntStream.concat(IntStream.of(columns()), IntStream.range(first, first + factors));
+    }
+
+    static int partOf(double[] row) {
+        return (int) row[row.length - 2];
+    }
+
+    static long positionOf(double[] row) {
+        return (long) row[row.length - 1];
     }
 
     public AspectReader read() {

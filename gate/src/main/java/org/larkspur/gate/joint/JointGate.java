@@ -56,18 +56,15 @@ public final class JointGate {
 
     private final MaskedProductShape shape;
     private final Rules rules;
-    private final long firstNewRow;
+    private final RowParts parts;
     private final Peer peer;
     private final CpuThrottle throttle;
 
-    /**
-     * @param rules the stricter of the two sites'
-     * @param firstNewRow unless it is 0, the overlaps must also pass in the rows from this one on, which an earlier version lacked
-     */
-    public JointGate(MaskedProductShape shape, Rules rules, long firstNewRow, Peer peer, CpuThrottle throttle) {
+    /** @param rules the stricter of the two sites' */
+    public JointGate(MaskedProductShape shape, Rules rules, RowParts parts, Peer peer, CpuThrottle throttle) {
         this.shape = shape;
         this.rules = rules;
-        this.firstNewRow = firstNewRow;
+        this.parts = parts;
         this.peer = peer;
         this.throttle = throttle;
     }
@@ -96,8 +93,8 @@ public final class JointGate {
             throw Declined.because(columnSums.answer() instanceof Refusal refusal ? refusal : Refusal.MALFORMED);
         }
         MaskedOperand operand = new MaskedOperand(range, side, sums.leftPivot().values());
-        Aspects aspects = new Aspects(operand);
-        Survey survey = new Survey(aspects, shape, rules, firstNewRow, throttle);
+        Aspects aspects = new Aspects(operand, parts.number());
+        Survey survey = new Survey(aspects, shape, rules, parts.batches(), throttle);
         if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }

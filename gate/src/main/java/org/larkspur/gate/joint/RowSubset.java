@@ -4,22 +4,28 @@ package org.larkspur.gate.joint;
  * The rows, inside this site's cohort or outside it, in which one of the {@link Aspects} differs from a value.
  *
  * @param weight the aspect that is zero outside the cohort
+ * @param part the only one of the {@link RowParts} that it has rows of, or {@link #ALL_PARTS}
  * @param firstRow it has none of the product's rows before this one
  */
-public record RowSubset(int aspect, double value, int weight, boolean inside, long firstRow) {
+public record RowSubset(int aspect, double value, int weight, boolean inside, int part, long firstRow) {
+    static final int ALL_PARTS = -1;
+
     static RowSubset differing(Aspects aspects, int aspect, double value) {
-        return new RowSubset(aspect, value, aspects.columns(), true, 0);
+        return new RowSubset(aspect, value, aspects.columns(), true, ALL_PARTS, 0);
     }
 
     static RowSubset outside(Aspects aspects) {
-        return new RowSubset(aspects.columns(), 1, aspects.columns(), false, 0);
+        return new RowSubset(aspects.columns(), 1, aspects.columns(), false, ALL_PARTS, 0);
     }
 
-    RowSubset from(long row) {
-        return new RowSubset(aspect, value, weight, inside, row);
+    RowSubset within(int only, long from) {
+        return new RowSubset(aspect, value, weight, inside, only, from);
     }
 
     public boolean contains(double[] row) {
-        return (row[weight] != 0) == inside && row[aspect] != value && row[row.length - 1] >= firstRow;
+        return (row[weight] != 0) == inside
+                && row[aspect] != value
+                && (part == ALL_PARTS || Aspects.partOf(row) == part)
+                && Aspects.positionOf(row) >= firstRow;
     }
 }

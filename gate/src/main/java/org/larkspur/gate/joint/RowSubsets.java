@@ -6,7 +6,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.Declined;
@@ -19,6 +23,9 @@ import org.larkspur.protocol.PeerWire.Outline;
  */
 final class RowSubsets {
     private static final int MOST_SETS = 1 << 14;
+
+    /** Each takes about 100 bytes. */
+    private static final int MOST_CANDIDATES = 1 << 18;
 
     private record Fingerprint(long rows, long tags) {}
 
@@ -43,8 +50,14 @@ final class RowSubsets {
 
     private final List<Candidate> candidates = new ArrayList<>();
 
+    /** By part, and then by the first row of a batch: each candidate's rows there, and the sum of their tags. */
+    private final Map<Integer, NavigableMap<Long, long[][]>> pieces = new TreeMap<>();
+
+    private final NavigableSet<Long> batches = new TreeSet<>(List.of(0L));
+
     /** The first candidates are the supports of the cells, in order. */
-    RowSubsets(Aspects aspects, List<Levels> levels, long firstNewRow) {
+    RowSubsets(Aspects aspects, List<Levels> levels, List<Long> batches) {
+        this.batches.addAll(batches);
         for (int cell = 0; cell < aspects.cells(); cell++) {
             add(RowSubset.differing(aspects, cell, 0), Outline.Role.SUPPORT);
         }
@@ -54,19 +67,45 @@ final class RowSubsets {
             some.sets(aspects)
                     .forEach(set -> add(set, some.isFilter() ? Outline.Role.LEVEL : Outline.Role.OTHER_CODES));
         }
-        if (firstNewRow > 0) {
-            List.copyOf(candidates).forEach(candidate -> add(candidate.set.from(firstNewRow), candidate.role));
-        }
     }
 
     void measure(double[] row) {
         long tag = tags.nextLong();
-        for (Candidate candidate : candidates) {
-            if (candidate.set.contains(row)) {
-                candidate.rows++;
-                candidate.tags += tag;
+        long[][] piece = pieces.computeIfAbsent(Aspects.partOf(row), _ -> new TreeMap<>())
+                .computeIfAbsent(batches.floor(Aspects.positionOf(row)), _ -> newPiece());
+        for (int i = 0; i < candidates.size(); i++) {
+            if (candidates.get(i).set.contains(row)) {
+                piece[0][i]++;
+                piece[1][i] += tag;
             }
         }
+    }
+
+    private long[][] newPiece() {
+        if (pieces.values().stream().mapToLong(Map::size).sum() * candidates.size() > MOST_CANDIDATES) {
+            throw Declined.because(Refusal.TOO_LARGE);
+        }
+        return new long[2][candidates.size()];
+    }
+
+    /** Once all rows are measured, adds each set again for each part's rows from each batch on. */
+    void addThoseOfParts() {
+        int wholeSets = candidates.size();
+        pieces.forEach((part, own) -> {
+            for (int i = 0; i < wholeSets; i++) {
+                Candidate whole = candidates.get(i);
+                Candidate newer = new Candidate(whole.set, whole.role);
+                for (long firstRow : own.descendingKeySet()) {
+                    Candidate since = new Candidate(whole.set.within(part, firstRow), whole.role);
+                    since.rows = newer.rows + own.get(firstRow)[0][i];
+                    since.tags = newer.tags + own.get(firstRow)[1][i];
+                    candidates.add(since);
+                    newer = since;
+                }
+                whole.rows += newer.rows;
+                whole.tags += newer.tags;
+            }
+        });
     }
 
     /** In the order of the outline, which is the same in every try. */

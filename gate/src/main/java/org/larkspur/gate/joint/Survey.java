@@ -25,7 +25,7 @@ final class Survey {
     private final RowSubsets sets;
 
     /** @throws Declined if a column or a filter is unlawful on these rows, whatever it is multiplied with */
-    Survey(Aspects aspects, MaskedProductShape shape, Rules rules, long firstNewRow, CpuThrottle throttle)
+    Survey(Aspects aspects, MaskedProductShape shape, Rules rules, List<Long> batches, CpuThrottle throttle)
             throws InterruptedException {
         this.aspects = aspects;
         this.shape = shape;
@@ -38,8 +38,9 @@ final class Survey {
                         aspects.factors().mapToObj(factor -> new Levels(factor, 2)))
                 .toList();
         pass(throttle, row -> glance(row, levels));
-        this.sets = new RowSubsets(aspects, levels, firstNewRow);
+        this.sets = new RowSubsets(aspects, levels, batches);
         pass(throttle, this::measure);
+        sets.addThoseOfParts();
         columns.forEach(column -> column.refusal(rules).ifPresent(Survey::decline));
         if (rules.narrow(columns.get(aspects.columns()).nonZero(), shape.rows())) {
             decline(Refusal.NARROW_FILTER);

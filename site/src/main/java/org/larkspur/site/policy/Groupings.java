@@ -28,12 +28,12 @@ final class Groupings {
         this.segments = segments;
         for (StoredColumn column : columns) {
             inOrder.add(new Entry(column, of(column)));
-            if (inOrder.getLast().grouping instanceof Grouping.Bins(RowExpr value, List<Double> cuts)
-                    && !cuts.isEmpty()) {
-                RowExpr gaps = value.zip(BinaryOp.MULTIPLY, RowExpr.constant(0));
+            if (inOrder.getLast().grouping instanceof Grouping.Bins(var _, List<Double> cuts) && !cuts.isEmpty()) {
+                List<Double> starts = cuts.stream()
+                        .flatMap(cut -> Stream.of(cut, Math.nextUp(cut)))
+                        .toList();
                 inOrder.add(new Entry(
-                        column,
-                        new Grouping.Cohorts(cutsOf(column).reduce(gaps, (sum, cut) -> sum.zip(BinaryOp.ADD, cut)))));
+                        column, new Grouping.Cohorts(Parts.of(column, starts).asRecipe())));
             }
         }
         inOrder.sort(Comparator.comparingDouble(this::rankOf));

@@ -329,7 +329,7 @@ final class PartJudge {
                                 partsOfJob.stream().allMatch(all -> all.and(own).equals(all))));
     }
 
-    private static List<RowExpr> conjunctsOf(Cohort cohort) {
+    static List<RowExpr> conjunctsOf(Cohort cohort) {
         List<RecipeColumn> filters = cohort.filters().stream()
                 .map(filter -> RecipeColumn.of(filter, 0))
                 .toList();

@@ -10,6 +10,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.Snapshot;
@@ -25,6 +27,15 @@ public final class PartRule {
             Thread.ofPlatform().name("parts").daemon().factory());
 
     private final Map<Table, PartCounts> counts = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** Numbers the combinations of the declared segments and folds that a cohort tests. */
+    public static RowExpr partOfEachRow(Cohort cohort, SitePolicy policy, Snapshot snapshot) {
+        Segments segments = new Approvals(policy).segmentsOf(snapshot.holdings());
+        return PartJudge.conjunctsOf(cohort).stream()
+                .flatMap(filter -> segments.cutBy(ProcedureShapes.plainOf(filter)).stream())
+                .reduce(Parts.ONE, Parts::and)
+                .asRecipe();
+    }
 
     /**
      * The gate's verdicts on the work, less what is thin. It must see an attempt's steps in their order, and the snapshot must

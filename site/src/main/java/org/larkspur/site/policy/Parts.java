@@ -12,8 +12,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
@@ -106,6 +108,26 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
             Arrays.setAll(parts, row -> parts[row] * countOf(fold) + (int) drawn[row] - 1);
         }
         return parts;
+    }
+
+    /** The same numbers, for a scan. */
+    RowExpr asRecipe() {
+        List<RowExpr> terms = new ArrayList<>();
+        starts.forEach((column, own) -> {
+            RowExpr gaps = column.recipe().map(UnaryOp.IS_NAN);
+            RowExpr segment = own.stream()
+                    .map(start -> column.recipe()
+                            .zip(BinaryOp.LESS, RowExpr.constant(start))
+                            .map(UnaryOp.NOT))
+                    .reduce(gaps, (sum, reaches) -> sum.zip(BinaryOp.ADD, reaches));
+            terms.add(segment.zip(BinaryOp.MULTIPLY, RowExpr.constant(strideOf(column))));
+        });
+        int stride = 1;
+        for (RowExpr fold : folds.reversed()) {
+            terms.add(fold.zip(BinaryOp.SUBTRACT, RowExpr.ONE).zip(BinaryOp.MULTIPLY, RowExpr.constant(stride)));
+            stride *= countOf(fold);
+        }
+        return terms.stream().reduce(RowExpr.constant(0), (sum, term) -> sum.zip(BinaryOp.ADD, term));
     }
 
     /** The part that differs from this one at most in that column, where it has the first segment. */

@@ -1,0 +1,15 @@
+package org.larkspur.gate.joint;
+
+import java.util.List;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * How other answers could divide a product's rows. The rows that two sites' sets share must pass in each part, and in each
+ * part's new rows.
+ *
+ * @param number gives each row the number of its part, which is whole and not negative
+ * @param batches the first row that is new since each earlier version, in order
+ */
+public record RowParts(RowExpr number, List<Long> batches) {
+    public static final RowParts ONE = new RowParts(RowExpr.constant(0), List.of());
+}
