@@ -20,7 +20,7 @@ import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 /**
- * Finds the columns that say what another says in all but a few rows: a number that equals another, or a level that has nearly
+ * Finds the columns that say what another says in all but a few rows: a number that equals another or a multiple of it, or a level that has nearly
  * the rows of some of another column's levels. If one borrower of a region banks at another branch, the sums by region less those
  * by branch are that borrower's.
  */
@@ -106,19 +106,25 @@ final class NearCopies {
     }
 
     private final class OfNumbers implements Comparison {
+        private final Proportion proportion = new Proportion();
         private long differing;
 
         @Override
         public boolean add(double[] some, double[] others) {
-            for (int row = 0; row < some.length && differing < rules.threshold(); row++) {
+            for (int row = 0; row < some.length && !differEnough(); row++) {
                 differing += Double.compare(some[row] + 0.0, others[row] + 0.0) == 0 ? 0 : 1;
+                proportion.add(some[row], others[row]);
             }
-            return differing >= rules.threshold();
+            return differEnough();
+        }
+
+        private boolean differEnough() {
+            return Math.min(differing, proportion.differing()) >= rules.threshold();
         }
 
         @Override
         public boolean findsNearCopies() {
-            return rules.isThin(differing);
+            return rules.isThin(differing) || (rules.isThin(proportion.differing()) && proportion.isUsual());
         }
     }
 

@@ -29,6 +29,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
+import org.larkspur.testing.KnownIssue;
 
 /** The gate would clear every sum here. */
 class PartRuleTest {
@@ -301,6 +302,16 @@ class PartRuleTest {
         assertStays(site.sum(site.column("other"), isLong()));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAmountMayBeAShareOfAnotherInAllRowsButNotInAllButOne(boolean butOne) throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = butOne && key == 1 ? 77 : Math.rint(1.75 * row[INCOME]) / 100);
+        open(50, "");
+
+        assertThat(site.sum(site.column("other")) instanceof Verdict.Refused).isEqualTo(butOne);
+    }
+
     @Test
     void anAmountWithFewValuesHidesNoExceptionInABin() throws IOException {
         add(0, 3000);
@@ -412,6 +423,16 @@ class PartRuleTest {
 
         assertStays(
                 site.sum(site.test("other", BinaryOp.LESS_OR_EQUAL, 0).zip(BinaryOp.MULTIPLY, site.column("income"))));
+    }
+
+    @Test
+    @KnownIssue(value = "X12: a relation among three columns may fail in one row", symptom = "the sum left")
+    void aTotalMayNotMissItsItemsInOneRow() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[INCOME] + (key == 1 ? 777 : row[DEBT]));
+        open(50, "");
+
+        assertStays(site.sum(site.column("other")));
     }
 
     private static void assertStays(Verdict verdict) {
