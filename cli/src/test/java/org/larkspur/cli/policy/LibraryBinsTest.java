@@ -82,6 +82,36 @@ class LibraryBinsTest {
                 .isInstanceOf(Cells.class);
     }
 
+    @Test
+    void aModelsClipMayNotReachOnlyAFewNewRows() throws IOException {
+        Lender north = open("north", 3000);
+        Map<String, Object> args = Map.of("data", "loans", "columns", "debt", "winsorize", 0.1);
+        double limit = output(Consortium.run("prepare", args, lenders), "model_encoding")
+                .get(0, 2);
+        RowExpr clipped = test(test(LOANS.select(1), BinaryOp.MAX, 500), BinaryOp.MIN, limit);
+        assertThat(limit).isBetween(2600.0, 2800.0);
+        assertThat(incomeIn(clipped, north)).isInstanceOf(Cells.class);
+
+        SortedMap<Long, Loan> book = withLoans(north.book(), 2000);
+        book.put(5000L, new Loan(5000, 43_210, 2950, 1, 60, 0));
+        north.publishUnlessHeldBack(book);
+
+        assertThat(incomeIn(clipped, north)).isEqualTo(Refusal.FEW_NEW_ROWS);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "X13: a column and its logarithm are counted in bins of their own",
+            symptom = "lie between two cells of count")
+    void theHistogramsOfAColumnAndItsLogarithmDifferByNoFewRows() throws IOException {
+        Lender north = open("north", 600);
+        for (String column : List.of("debt", "log(debt)")) {
+            Consortium.run("histogram", Map.of("data", "loans", "columns", column), lenders);
+        }
+
+        north.assertCellsDifferByNoneOrEnough();
+    }
+
     /** North has one barge, and south one tent. Pooled with north's tents alone, the barge would show beside a job without south. */
     @Test
     void anotherLendersRareLevelHidesNoRow() throws IOException {

@@ -104,7 +104,7 @@ record RecipeColumn(RowExpr step, int index) {
                 .toList();
     }
 
-    private boolean isZero() {
+    boolean isZero() {
         return step.op() instanceof RowOp.Constant(Matrix row) && row.get(0, index) == 0;
     }
 }

@@ -57,6 +57,7 @@ final class Splits {
                 return true;
             }
             Optional<Split> split = levelsOf(step, snapshot).or(() -> edgeOf(step, segments));
+            clipOf(step, segments).ifPresent(found::add);
             split.ifPresent(found::add);
             // The bands of a score tell rows apart by that score, and not by the bins beneath it.
             return split.isPresent()
@@ -74,6 +75,28 @@ final class Splits {
                     .or(() -> edgeOf(test.inputs().reversed(), !closedAbove, segments));
         }
         return Optional.empty();
+    }
+
+    /** A clip's limit is an edge: with and without it, a sum differs by the rows beyond. The library's curves bend any score at 0. */
+    private Optional<Split> clipOf(RecipeColumn clip, Segments segments) {
+        if (!isClip(clip) || clip.inputs().getLast().isZero()) {
+            return Optional.empty();
+        }
+        RecipeColumn value = clip;
+        while (isClip(value)) {
+            value = value.inputs().getFirst();
+        }
+        if (value.step().op() instanceof RowOp.Choose
+                && value.inputs().getFirst().testsGaps()) {
+            value = value.inputs().getLast();
+        }
+        return value.stored().isPresent() || isNamed(value.recipe())
+                ? edgeOf(List.of(value, clip.inputs().getLast()), true, segments)
+                : Optional.empty();
+    }
+
+    private static boolean isClip(RecipeColumn step) {
+        return step.is(BinaryOp.MIN) || step.is(BinaryOp.MAX);
     }
 
     private Optional<Split> edgeOf(List<RecipeColumn> sides, boolean closedAbove, Segments segments) {
