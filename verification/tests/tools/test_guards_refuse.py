@@ -47,8 +47,8 @@ def _loans():
     short = (loans.term == "short") & (loans.index > 0)
     loans.loc[0, ["home", "rate", "grade"]] = ["trailer", 0.1 + 0.2, 3]
     loans.loc[short & (loans.home == "trailer"), "home"] = "flat"
-    loans["rank"] = loans.grade.mask(short & (loans.grade == 3), 1)
-    branch = random.integers(0, 10, ROWS)
+    branch, rank = random.integers(0, 10, ROWS), np.r_[3, random.integers(1, 4, ROWS - 1)]
+    loans["rank"] = np.where(short & (rank == 3), 1, rank)
     for name, first in {"ten": 4_100_200_300, "fifteen": 410_020_030_040_050, "negative": -4_100_200_300_400}.items():
         loans[name] = first + branch
     return loans.assign(fraction=(41_002_003_000 + branch) / 1e10, huge=1e16 * (branch + 1), thirds=(branch + 1) / 3)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +96,9 @@ class CoincidingGroupsTest {
             long rows = book.values().stream()
                     .filter(loan -> !(loan.debt() > 0) || loan.debt() == 500)
                     .count();
-            assertThat(north.released.get("income").keySet()).anyMatch(ids -> ids.cardinality() == rows);
+            assertThat(north.released.get("income").keySet())
+                    .map(BitSet::cardinality)
+                    .contains((int) rows);
         }
     }
 
@@ -132,7 +135,7 @@ class CoincidingGroupsTest {
             default -> 12 * random.nextInt(1, 4);
         };
         boolean bad = switch (pair) {
-            case EDGE_AND_FLAG, VALUE_AND_FLAG, CODES_AND_FLAG, LEVELS_AND_FLAG -> other;
+            case EDGE_AND_FLAG, VALUE_AND_FLAG, CODES_AND_FLAG, LEVELS_AND_FLAG -> !other;
             case POOL_AND_FLAG -> home == 1;
             default -> random.nextBoolean();
         };

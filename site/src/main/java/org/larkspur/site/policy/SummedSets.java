@@ -171,8 +171,9 @@ final class SummedSets {
         for (RowExpr factor : product) {
             Set<RowExpr> others = new HashSet<>(selecting);
             others.remove(factor);
-            Optional<StoredColumn> stored =
-                    StoredColumn.of(factor).filter(column -> others.isEmpty() || !column.hasLevelsIn(snapshot));
+            Optional<StoredColumn> stored = StoredColumn.of(factor)
+                    .filter(column ->
+                            others.isEmpty() || columns.isAmount(column) || isCodeInOthersBin(column, others));
             if (stored.isPresent()) {
                 List<RowExpr> earlier = columns.amountsBefore(stored.get());
                 PartRules.Term term = others.isEmpty() || columns.isAmount(stored.get())
@@ -188,6 +189,14 @@ final class SummedSets {
                 }
             }
         }
+    }
+
+    /** In its own bins it tells only what its mean and its histogram do, and the library looks there for rare values. */
+    private boolean isCodeInOthersBin(StoredColumn column, Set<RowExpr> tests) {
+        return !column.hasLevelsIn(snapshot)
+                && tests.stream()
+                        .anyMatch(test ->
+                                !RecipeColumn.of(test, 0).storedBeneath().equals(Set.of(column)));
     }
 
     private boolean selects(Set<RowExpr> product) {
