@@ -222,6 +222,9 @@ final class SummedSets {
         if (isFilled(column)) {
             return factorsOf(inputs.getLast(), depth);
         }
+        if (isResidualOfSparseAmount(column)) {
+            return factorsOf(inputs.getFirst(), depth);
+        }
         List<Set<RowExpr>> varying = new ArrayList<>();
         for (RecipeColumn input : inputs) {
             factorsOf(input, depth).ifPresent(varying::add);
@@ -241,6 +244,18 @@ final class SummedSets {
                 || varying.size() == 1
                 || (varying.getFirst().size() == 1 && varying.stream().allMatch(varying.getFirst()::equals));
         return Optional.of(followsFirst ? varying.getFirst() : Set.of());
+    }
+
+    /** An analyst can add the predictions back. If one loan of a level has a loss, a fit's gradient then gives that loss. */
+    private boolean isResidualOfSparseAmount(RecipeColumn column) {
+        return column.is(BinaryOp.SUBTRACT)
+                && column.inputs()
+                        .getFirst()
+                        .stored()
+                        .filter(label -> label.hasZerosIn(snapshot) && columns.isAmount(label))
+                        .isPresent()
+                && RowExpr.inputsFirst(List.of(column.step().input(1))).stream()
+                        .anyMatch(step -> step.op() instanceof RowOp.Product);
     }
 
     private Set<RowExpr> productOf(List<RecipeColumn> terms, int depth) {

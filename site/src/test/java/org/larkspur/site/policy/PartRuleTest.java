@@ -108,6 +108,21 @@ class PartRuleTest {
     }
 
     @Test
+    void aGradientDoesNotGiveTheOneLossOfALevel() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] *= row[DEBT] >= 25 || key == 1 ? 1 : 0);
+        open(50, "");
+        IntFunction<RowExpr> gradientUnder = edge -> {
+            RowExpr level = site.test("debt", BinaryOp.LESS, edge);
+            RowExpr predicted = level.times(Matrix.scalar(0.5)).map(UnaryOp.EXP);
+            return level.zip(BinaryOp.MULTIPLY, site.column("other").zip(BinaryOp.SUBTRACT, predicted));
+        };
+
+        assertCleared(site.sum(gradientUnder.apply(50)));
+        assertStays(site.sum(gradientUnder.apply(25)));
+    }
+
+    @Test
     void anAmountMayBeZeroInAFewRowsOfASegment() throws IOException {
         add(0, 3000);
         open(50, "\"short\": [1]");
