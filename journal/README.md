@@ -862,4 +862,11 @@ One entry for each bug, under its id.
 | [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
+| [3000](3000-X7-two-columns-bins-keep-apart.md) | X7: the bins of two columns differed by one borrower |
+| [3001](3001-X8-a-counts-exception-in-a-bin.md) | X8: a count gave its one exception in a bin |
+| [3002](3002-X4-masked-cells-in-every-part.md) | X4: a masked cell was counted only in all, and in the last batch |
+| [3003](3003-X12-a-multiple-but-for-one-row.md) | X12: a column that follows from others in all rows but one |
+| [3004](3004-X13-a-column-and-its-logarithm.md) | X13: the histograms of a column and its logarithm count the rows between their edges |
+| [3005](3005-K1-a-levels-one-loss-and-a-clips-one-row.md) | K1, K33: a level's one loss, a clip's one row, and what exact answers still tell |
+| [3006](3006-X2-an-edited-default-policy.md) | X2: an old default policy kept any script if another line had been edited |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
