@@ -40,7 +40,9 @@ public final class ApiServer implements AutoCloseable {
         this.ledger = ledger;
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
-        IdTokens idTokens = new IdTokens(config.signIn(), new SubjectBindings(ledger, jobs::confirmLead));
+        IdTokens idTokens = new IdTokens(
+                config.signIn(),
+                new SubjectBindings(ledger, jobs::confirmLead, new TokenRegistry(config.tokensFile())));
         authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
@@ -58,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
                     authenticator,
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
-            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs)::repeat));
+            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs, sites)::repeat));
             route(settings.routes, authenticator, new OperatorRoutes(jobs, sites));
             settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
