@@ -18,7 +18,9 @@ On two real sites the zeros of `arrears` and the gaps of `rent` joined their nei
 - At two lenders of 3,000 rows, a payment within about 4% of its amount over 36 got one bin for its lowest quarter, and one for its highest fifth.
 - The later of two definitions of default is refused as a label while they differ in a few rows of a batch.
 - A test that leaves some part undivided reads its own column to the end, once for each version.
-- In `test_guards_refuse.py`, `rank` equalled a union of grades in all the short loans but one, and was rightly left with one bin. It is now drawn by itself.
+- In `test_guards_refuse.py`, `rank` equalled a union of grades in all the short loans but one, which is this very bug. It is now drawn by itself.
+
+**What failed.** Comparing tests that have a thin side. One row that was alone in a level and in a code cost the code all its bins, though nobody can sum that level.
 
 **Set aside,** by reasoning.
 

@@ -97,7 +97,12 @@ final class Overlap {
 
     /** The small tails of any two related columns share many rows, so a distance counts only up to half of the smaller side. */
     boolean isNear() {
-        long most = Math.min(threshold - 1, Math.min(inside.rows, outside.rows) / 2);
+        long smaller = Math.min(inside.rows, outside.rows);
+        if (smaller < threshold) {
+            // Nothing is summed by such a test, so another column need not keep clear of it.
+            return false;
+        }
+        long most = Math.min(threshold - 1, smaller / 2);
         long distance = values == null ? 0 : distanceWith(pool());
         return (distance > 0 && distance <= most)
                 || (other instanceof Grouping.Bins bins
