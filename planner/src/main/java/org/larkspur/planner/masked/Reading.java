@@ -72,10 +72,16 @@ public sealed interface Reading {
         private static double[] sizesOfSums(MomentTable table, double[] sizes) {
             int ones = table.leftPivot().cols();
             double[] ofSums = new double[ones + 1];
-            Arrays.setAll(ofSums, i -> {
-                double ofPivot = i == ones ? 0 : Math.abs(table.leftPivot().get(0, i)) * sizes[ones];
-                return (sizes[i] + ofPivot) * sizes[sizes.length - 1];
-            });
+            double ofRight = sizes[sizes.length - 1];
+            // A pivot is added back once for each row, and so has no random signs to shrink it.
+            double ofWeight = Math.max(
+                    sizes[ones] * ofRight,
+                    Math.abs(table.cells().get(ones, table.rightPivot().cols())));
+            Arrays.setAll(
+                    ofSums,
+                    i -> i == ones
+                            ? ofWeight
+                            : sizes[i] * ofRight + Math.abs(table.leftPivot().get(0, i)) * ofWeight);
             return ofSums;
         }
 
