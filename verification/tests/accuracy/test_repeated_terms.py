@@ -8,7 +8,6 @@ import pytest
 from ...harness.cluster import running_cluster
 from ...harness.data import write_split
 from ...harness.error import TOLERANCE, relative_error
-from ..known.marks import known_issue
 
 SIZES = {"lender-1": 100_000, "lender-2": 100_000}
 ROWS = sum(SIZES.values())
@@ -67,7 +66,6 @@ def test_a_magnified_sum_is_right_or_refused(lenders, book, name, gram):
     assert not wrong, str(wrong)
 
 
-@known_issue("K4: a recipe with a matrix product is taken to have no repeated terms", "from exact arithmetic")
 def test_so_is_one_with_a_score_of_few_values(lenders, sorted_book):
     cases = [(col, factor) for col in range(4) for factor in (10, 30, 60)]
     script = """X = read("sorted"); p = abs(X[, 5:6] %*% matrix("0.5 0.25", 2, 1))

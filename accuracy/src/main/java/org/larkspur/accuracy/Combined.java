@@ -22,7 +22,8 @@ public sealed interface Combined {
         return switch (this) {
             case Exact(Reply.Value(Matrix cells, Optional<Matrix> _)) -> (long) Double.BYTES * cells.values().length;
             case Exact _ -> 0;
-            case Summed summed -> 2L * Double.BYTES * summed.total.magnitudes().length;
+            case Summed summed ->
+                (summed.magnitudesIfRepeated.isPresent() ? 3L : 2L) * Double.BYTES * summed.total.magnitudes().length;
             // As a rule it has a copy for each of two perturbed runs.
             case Tabled tabled -> 4L * Double.BYTES * tabled.total.magnitudes().length;
         };
@@ -44,7 +45,12 @@ public sealed interface Combined {
         }
     }
 
-    record Summed(Total total) implements Combined {
+    /** @param magnitudesIfRepeated of a product with a score, if they differ from the total's; see {@link RepeatedTerms} */
+    record Summed(Total total, Optional<Matrix> magnitudesIfRepeated) implements Combined {
+        public Summed(Total total) {
+            this(total, Optional.empty());
+        }
+
         @Override
         public Reply reply() {
             return new Reply.Value(total.sum());

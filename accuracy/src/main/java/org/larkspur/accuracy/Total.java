@@ -93,7 +93,7 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
         return new Total(sum, sizes, balances);
     }
 
-    private boolean hasCancelled(int cell) {
+    boolean hasCancelled(int cell) {
         return Double.isFinite(magnitudes[cell]) && SafeRange.cancels(sum.values()[cell], magnitudes[cell]);
     }
 

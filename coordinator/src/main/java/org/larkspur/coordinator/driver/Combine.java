@@ -51,18 +51,7 @@ final class Combine {
             case Fragment.Sums _ ->
                 new Combined.Summed(
                         Total.of(partials.cells(), partials.cancelled()).ofPlainSums());
-            case Fragment.Cross cross
-            when mayRepeatItsTerms(cross) ->
-                new Combined.Summed(Total.of(partials.cells(), partials.cancelled())
-                        .ofTermsThatMayRepeat(
-                                rows,
-                                cross.left().equals(cross.right())
-                                        ? likelySizesOfGram(partials, rows)
-                                        : partials.cancelled())
-                        .ofProducts());
-            case Fragment.Cross _, Fragment.KeptGramProduct _ ->
-                new Combined.Summed(
-                        Total.of(partials.cells(), partials.cancelled()).ofProducts());
+            case Fragment.Cross _, Fragment.KeptGramProduct _ -> product(partials, rows);
             case Fragment.LogisticPath _, Fragment.Curvature _ ->
                 new Combined.Exact(
                         new Reply.Value(Total.of(partials.cells(), List.of()).sum()));
@@ -71,6 +60,19 @@ final class Combine {
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));
             case Fragment.Moments moments -> table(moments, partials.tables(), rows);
         };
+    }
+
+    private static Combined product(Partials partials, long rows) {
+        Total sum = Total.of(partials.cells(), partials.cancelled());
+        boolean isGram = partials.fragment() instanceof Fragment.Cross cross
+                && cross.left().equals(cross.right());
+        Total repeated = sum.ofTermsThatMayRepeat(
+                        rows, isGram ? likelySizesOfGram(partials, rows) : partials.cancelled())
+                .ofProducts();
+        Total varied = sum.ofProducts();
+        return Arrays.equals(repeated.magnitudes(), varied.magnitudes()) || !mayBeAGradient(partials.fragment())
+                ? new Combined.Summed(repeated)
+                : new Combined.Summed(varied, Optional.of(Matrix.row(repeated.magnitudes())));
     }
 
     private static Matrix extreme(List<Matrix> parts, BinaryOp function) {
@@ -123,12 +125,13 @@ final class Combine {
                 heaviest.leftPivot(), heaviest.rightPivot(), told.ofTermsThatMayRepeat(rows, likely));
     }
 
-    /** Those of a fit's gradient do not, since they rest on a score, or on a recipe that its loop has made long. */
-    private static boolean mayRepeatItsTerms(Fragment product) {
+    /** A fit's gradient rests on a score, or on a recipe that its loop has made long. */
+    private static boolean mayBeAGradient(Fragment product) {
         int[] visits = {0};
         List<RowExpr> steps = RowExpr.inputsFirst(product.operands(), _ -> ++visits[0] > STEPS_OF_A_SHORT_RECIPE);
-        return visits[0] <= STEPS_OF_A_SHORT_RECIPE
-                && steps.stream().noneMatch(step -> step.op().unperturbed() instanceof RowOp.Product);
+        return product instanceof Fragment.KeptGramProduct
+                || visits[0] > STEPS_OF_A_SHORT_RECIPE
+                || steps.stream().anyMatch(step -> step.op().unperturbed() instanceof RowOp.Product);
     }
 
     private static List<Matrix> likelySizesOfGram(Partials partials, long rows) {

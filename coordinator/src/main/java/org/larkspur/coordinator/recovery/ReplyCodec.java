@@ -25,7 +25,11 @@ final class ReplyCodec {
         switch (reply) {
             case Combined.Exact(Reply.Value(Matrix cells, Optional<Matrix> _))
             when cells.values().length <= MOST_CELLS -> stored.setCells(Matrices.aggregate(cells));
-            case Combined.Summed(Total total) when total.magnitudes().length <= MOST_CELLS -> encode(total, stored);
+            case Combined.Summed(Total total, Optional<Matrix> ifRepeated)
+            when total.magnitudes().length <= MOST_CELLS -> {
+                encode(total, stored);
+                ifRepeated.map(Matrices::aggregate).ifPresent(stored::setMagnitudesIfRepeated);
+            }
             case Combined.Tabled table
             when table.total().magnitudes().length <= MOST_CELLS_OF_A_TABLE ->
                 encode(
@@ -57,7 +61,11 @@ final class ReplyCodec {
                 reply.hasLeftPivot()
                         ? new Combined.Tabled(
                                 Matrices.decode(reply.getLeftPivot()), Matrices.decode(reply.getRightPivot()), total)
-                        : new Combined.Summed(total));
+                        : new Combined.Summed(
+                                total,
+                                reply.hasMagnitudesIfRepeated()
+                                        ? Optional.of(Matrices.decode(reply.getMagnitudesIfRepeated()))
+                                        : Optional.empty()));
     }
 
     private static void encode(Total total, StoredReply.Builder stored) {
