@@ -163,7 +163,7 @@ public final class MeasuredRanges implements RangeObserver {
         Matrix allowance = allowance(entry, answer, kinked, assumptions.kinksWholeSums() && !doubts.isEmpty());
         Optional<RangeCheck> recipe = broadcasts
                 .checkOf(aggregate, RangeCheck.Scope.KINK, forTheWire(allowance))
-                .or(() -> !place.restsOnLoop() && unchecked.needsTheSites(aggregate, false)
+                .or(() -> unchecked.needsTheSites(aggregate)
                         ? broadcasts.checkOf(
                                 aggregate, RangeCheck.Scope.KINK, forTheWire(allowance), RangeCheck.MOST_STEPS)
                         : Optional.empty());
@@ -244,7 +244,7 @@ public final class MeasuredRanges implements RangeObserver {
     private boolean mayLeaveToTheRuns(Fragment aggregate, Place place, Hazard mildestChecked) {
         UncheckedRecipes.Traits traits = unchecked.of(aggregate);
         leftAHazardUnchecked |= traits.hazard().compareTo(mildestChecked) >= 0 && traits.hazard() != Hazard.SMOOTH;
-        boolean needsTheSites = unchecked.needsTheSites(aggregate, place.restsOnLoop());
+        boolean needsTheSites = unchecked.needsTheSites(aggregate);
         if (needsTheSites && uncheckedLine.isEmpty()) {
             uncheckedLine = OptionalInt.of(place.line());
         }

@@ -53,19 +53,12 @@ final class UncheckedRecipes {
         return after(roots, new Traits(false, false, false, filtersJump ? Hazard.JUMP : Hazard.NONE, false));
     }
 
-    /**
-     * Whether no run can stand in for the sites.
-     *
-     * @param carried whether it rests on an earlier turn of a loop. A window is then not sought, since a check of a growing recipe
-     *     in every turn would take the square of the loop's time.
-     */
-    boolean needsTheSites(Fragment aggregate, boolean carried) {
+    /** Whether no run can stand in for the sites. */
+    boolean needsTheSites(Fragment aggregate) {
         return of(aggregate).needsRanges()
-                || (!carried
-                        && (aggregate.roots().stream()
-                                        .anyMatch(root -> windowsOf.get(root).hasWindow())
-                                || aggregate.cohort().filters().stream()
-                                        .anyMatch(filter -> known.get(filter).blurred)));
+                || aggregate.roots().stream()
+                        .anyMatch(root -> windowsOf.get(root).hasWindow())
+                || aggregate.cohort().filters().stream().anyMatch(filter -> known.get(filter).blurred);
     }
 
     private Traits of(RowExpr node) {
