@@ -1,6 +1,5 @@
 package org.larkspur.accuracy.ranges;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -22,14 +21,20 @@ public final class LoopResults {
 
     private final Map<Object, Map<Long, Set<Matrix>>> results = new IdentityHashMap<>();
 
-    /** An outer loop that goes on from their results, as Newton's method does from a solver's, corrects their drift. */
-    private final Set<Object> iterated = Collections.newSetFromMap(new IdentityHashMap<>());
+    /**
+     * An outer loop that goes on from their results, as Newton's method does from a solver's, corrects their drift in its next turn.
+     * So only the last is kept, which nothing corrects.
+     */
+    private final Map<Object, LastResult> iterated = new IdentityHashMap<>();
+
+    private record LastResult(long turns, Matrix value) {}
 
     private long cells;
 
     public void note(Rounding.LoopStep step, Matrix value, boolean fedBack) {
         if (fedBack && step.isInLoop()) {
-            iterated.add(step.instruction());
+            LastResult before = iterated.put(step.instruction(), new LastResult(step.turns(), value));
+            cells += value.values().length - (before == null ? 0 : before.value.values().length);
             return;
         }
         Map<Long, Set<Matrix>> byTurn = results.computeIfAbsent(step.instruction(), _ -> new HashMap<>());
@@ -44,10 +49,11 @@ public final class LoopResults {
 
     /** What this run had in place of a value of the script's own run. A function's loop has a result for each call. */
     Optional<Matrix> counterpart(Rounding.LoopStep step, Matrix own) {
-        if (step.isInLoop() && iterated.contains(step.instruction())) {
-            return Optional.empty();
-        }
-        return results.getOrDefault(step.instruction(), Map.of()).getOrDefault(step.turns(), Set.of()).stream()
+        LastResult last = step.isInLoop() ? iterated.get(step.instruction()) : null;
+        Map<Long, Set<Matrix>> byTurn = last == null
+                ? results.getOrDefault(step.instruction(), Map.of())
+                : Map.of(last.turns, Set.of(last.value));
+        return byTurn.getOrDefault(step.turns(), Set.of()).stream()
                 .filter(value -> value.rows() == own.rows() && value.cols() == own.cols())
                 .min(Comparator.comparingDouble(value -> distance(own.values(), value.values())));
     }

@@ -128,15 +128,24 @@ class KeptIterateTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "A2: a result that an outer loop feeds back is not given its measured range",
-            symptom = "to raise a throwable")
     void soIsOneInTheRowsIfTheOuterLoopFeedsTheResultBack() {
+        assertRefusedIfFedBack("B = mean(min(share + 0 * X[, 1], cap))");
+    }
+
+    @Test
+    @KnownIssue(
+            value = "A2: a result that an outer loop feeds back has its measured range only in the last turn",
+            symptom = "to raise a throwable")
+    void soIsOneThatIsKeptFromAnEarlierTurnOfThatLoop() {
+        assertRefusedIfFedBack("if (turn == 1) B = mean(min(share + 0 * X[, 1], cap))");
+    }
+
+    private void assertRefusedIfFedBack(String use) {
         Scripts capped = withACapAmongThePossibleShares();
         new Scripts(
                         capped.consortium(),
-                        "w = 0; for (turn in 1:2) {\n" + capped.opening().replace("w = 0 * b", "w = 0 * b * w"))
-                .assertFails("B = mean(min(share + 0 * X[, 1], cap)) }", ErrorCode.NUMERICALLY_UNSTABLE);
+                        "w = 0; B = 0; for (turn in 1:2) {\n" + capped.opening().replace("w = 0 * b", "w = 0 * b * w"))
+                .assertFails(use + "}", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     @Test
