@@ -57,13 +57,21 @@ class UnfollowedTiesTest {
 
     /** The map spends about one turn in 500 so near to its top. */
     @Test
-    @KnownIssue(
-            value = "R7: where chaos seldom picks the other result, all the runs agree",
-            symptom = "to raise a throwable")
     void aResultThatChaosNearlyAlwaysPicksIsRefused() {
         on(0).assertFails("""
                 z = 0.3 + mean(x); for (i in 1:200) { z = 3.99 * z * (1 - z); B = 0.99749 - z }
                 for (i in 1:60) B = tanh(3 * B)
+                """, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "R7: where chaos seldom picks the other result, and ends within its loop, all the runs agree",
+            symptom = "to raise a throwable")
+    void soIsOneThatTheSameLoopSettles() {
+        on(0).assertFails("""
+                z = 0.3 + mean(x); B = 0
+                for (i in 1:260) { if (i <= 200) { z = 3.99 * z * (1 - z); B = 0.99749 - z } else B = tanh(3 * B) }
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 

@@ -1,5 +1,6 @@
 package org.larkspur.kernels.ranges;
 
+import java.util.function.DoubleUnaryOperator;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 
@@ -15,12 +16,22 @@ final class CellRules {
         return switch (function) {
             case NOT, ABS, COSH -> x.holds(0) ? ends.with(function.apply(0)) : ends;
             case SIN, COS ->
-                x.isUnbounded() ? Range.ANYTHING : x.width() > Range.BENT ? new Range(-1, 1) : wave(ends, x);
+                x.isUnbounded() ? Range.ANYTHING : x.width() > Range.BENT ? wideWave(function, ends, x) : wave(ends, x);
             case TAN -> x.width() > 1 || Math.tan(x.low()) > Math.tan(x.high()) ? Range.ANYTHING : ends;
             case ASIN, ACOS -> x.low() < -1 && x.high() > 1 ? Range.ANYTHING : ends;
             case NEGATE, SIGN, SQRT, EXP, LOG, SIGMOID, ROUND, FLOOR, CEIL, ATAN, SINH, TANH, IS_NAN, IS_INFINITE ->
                 ends;
         };
+    }
+
+    /** Less than half a period holds a crest or a trough only if the slope changes its sign. */
+    private static Range wideWave(UnaryOp function, Range ends, Range x) {
+        if (x.width() > 3) {
+            return new Range(-1, 1);
+        }
+        DoubleUnaryOperator slope = function == UnaryOp.SIN ? Math::cos : angle -> -Math.sin(angle);
+        double first = slope.applyAsDouble(x.low());
+        return first * slope.applyAsDouble(x.high()) < 0 ? ends.with(Math.signum(first)) : ends;
     }
 
     /** A crest between the two ends rises above them by less than the square of their distance. */

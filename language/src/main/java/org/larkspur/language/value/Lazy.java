@@ -174,7 +174,7 @@ public final class Lazy<T> {
         return loops;
     }
 
-    /** A later loop goes on from this result of an earlier one. Its drift is then measured at the end of the later loop. */
+    /** A later loop goes on from this result of an earlier one. A moderate drift is then measured at the end of the later loop. */
     public void markAsWarmStart() {
         isWarmStart = true;
     }

@@ -95,6 +95,13 @@ final class LoopCut {
                 : new RangedMatrix(ranges.value(), new RangedMatrix.Ends(low, high), ranges.kink(), ranges.names());
     }
 
+    /** Whether the drift has made a result as wide as it is large, as chaos does. */
+    static boolean hasLostItsDigits(RangedMatrix inLoop, RangedMatrix afterLoop) {
+        double added = largestOf(afterLoop.radii(afterLoop.full()).values())
+                - largestOf(inLoop.radii(inLoop.full()).values());
+        return added > largestOf(inLoop.value().values()) / 2;
+    }
+
     /** In a turn of an outer loop that no run has noted, the drift of an earlier turn stands. */
     private void measure(double[] values, List<Matrix> others) {
         drift = others.isEmpty() && drift.length == values.length ? drift : new double[values.length];

@@ -115,13 +115,15 @@ public final class RangeTracker {
         }
 
         private RangedMatrix seenBy(Track user, boolean isWarmStart) {
-            if (restsOnLoop && (!user.inLoop || (nest.hasEndedBy(user.nest) && !isWarmStart))) {
+            if (restsOnLoop && (!user.inLoop || nest.hasEndedBy(user.nest))) {
                 LoopNest running = nest.sharedWith(user.nest);
                 if (running != around) {
                     around = running;
                     afterLoop = loopCut.afterLoop(ranges, running.at(instruction));
                 }
-                return afterLoop;
+                if (!user.inLoop || !isWarmStart || LoopCut.hasLostItsDigits(ranges, afterLoop)) {
+                    return afterLoop;
+                }
             }
             if (!restsOnLoop || turn == user.turn || !isCarriedTo(user)) {
                 return ranges;
