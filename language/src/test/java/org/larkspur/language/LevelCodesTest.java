@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +24,9 @@ import org.larkspur.language.value.Datasets;
 /** A text column's codes are never taken for numbers unless the script asks, however it is run. */
 class LevelCodesTest {
     private static final String OPENING = "X = read('X'); y = read('y'); n = nrow(X); h = X[, 5]; m = X[, 6]\n";
-    private static final Catalog WITH_TEXT = withText();
+
+    /** Its third level is spelled like the code of its second. */
+    private static final Catalog WITH_TEXT = withText("36 months", "rent", "2");
 
     @ParameterizedTest
     @ValueSource(
@@ -87,6 +90,8 @@ class LevelCodesTest {
                 "r = replace(target = X, pattern = 36, replacement = 0)",
                 "r = 0 != h",
                 "r = h == 2",
+                "r = X == 1",
+                "r = replace(target = X, pattern = 1, replacement = NaN)",
                 "r = t(h) == 36",
                 "r = ifelse(is.na(X), 0, X)[, 5] == 36",
                 "r = replace(target = h, pattern = NaN, replacement = 0) == 36",
@@ -176,6 +181,57 @@ class LevelCodesTest {
         assertThatThrownBy(() -> pooled(writing(value))).hasMessageContaining(message);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"h == 2", "2 != h", "replace(target = h, pattern = NaN, replacement = -1) == 0"})
+    void aNumberThatAnotherLevelSpellsIsNotTakenForACode(String test) {
+        assertThatThrownBy(() -> onLevels("r = " + test, "0", "10+ years", "2 years"))
+                .hasMessageContaining("compared with a number");
+    }
+
+    @Test
+    void aLoopCountsTheCodesOfSuchLevels() {
+        Progress.Finished counted =
+                onLevels("r = 0; for (k in 1:3) r = r + (h == k)", "1 year", "10+ years", "2 years");
+
+        SmallConsortium.assertSameOutputs(counted, writing("n").runOn(Map.of(), SmallConsortium.POOLED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ifelse(is.na(X), 0, X)", "replace(target = X, pattern = NaN, replacement = 0)"})
+    void aFilledCopyExcusesNoTestOfTheOriginal(String filled) {
+        assertThatThrownBy(() -> onLevels("F = " + filled + "; r = h == 0", "no", "unknown", "yes"))
+                .hasMessageContaining("compared with a number");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "F[, 5]",
+                "t(t(F)[5, ])",
+                "cbind(y, F)[, 6]",
+                "F[, list('c0', 'home')][, 2]",
+                "removeEmpty(target = F, margin = 'rows', select = m)[, 5]",
+                "ifelse(m, h, F[, 5])",
+                "min(h, F[, 5])",
+                "A[, 5]"
+            })
+    void aFilledColumnMayBeTestedForItsFillWhereverItGoes(String moved) {
+        String script = "F = replace(target = X, pattern = NaN, replacement = 0); A = X; A[, 5] = F[, 5]; r = %s == 0";
+
+        assertThat(onLevels(script.formatted(moved), "no", "unknown", "yes")
+                        .outputs()
+                        .getFirst()
+                        .value()
+                        .isZero())
+                .isTrue();
+    }
+
+    private static Progress.Finished onLevels(String statements, String... levels) {
+        Script script = Script.compile(OPENING + statements + "; write(sum(r), 'r')");
+        return SmallConsortium.run(script.start(Map.of(), withText(levels), Rounding.NONE))
+                .result();
+    }
+
     private static Script writing(String value) {
         return Script.compile(OPENING + "write(%s, 'r')".formatted(value));
     }
@@ -201,14 +257,14 @@ class LevelCodesTest {
                         WITH_TEXT.map(name).holdings())));
     }
 
-    /** The fifth column of X is text. Its third level is spelled like the code of its second. */
-    private static Catalog withText() {
+    /** The fifth column of X is text. */
+    private static Catalog withText(String... levels) {
         List<Holding> holdings = new ArrayList<>();
         SmallConsortium.CATALOG.datasets().forEach(map -> holdings.addAll(map.holdings()));
         holdings.replaceAll(held -> {
             List<Column> columns = new ArrayList<>(held.schema().columns());
             if (held.dataset().name().equals("X")) {
-                columns.set(4, new Column("home", Column.Kind.TEXT, List.of("36 months", "rent", "2")));
+                columns.set(4, new Column("home", Column.Kind.TEXT, List.of(levels)));
             }
             return new Holding(
                     held.site(), held.dataset(), new Schema(columns), held.rows(), held.meanKey(), held.keys());

@@ -2,6 +2,7 @@ package org.larkspur.language.builtin;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.larkspur.language.value.Value;
 
@@ -19,6 +20,14 @@ public record Builtin(
         Further further,
         int results,
         Function<Call, Value> body) {
+    /** The same function, which first makes a check of its call. */
+    Builtin after(Consumer<Call> check) {
+        return new Builtin(name, parameters, optional, byPosition, further, results, call -> {
+            check.accept(call);
+            return body.apply(call);
+        });
+    }
+
     /** The operands that it takes beyond its parameters. */
     public enum Further {
         NONE,

@@ -1,7 +1,6 @@
 package org.larkspur.language.builtin;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
@@ -11,6 +10,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.FilledText;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Selection;
@@ -32,6 +32,16 @@ public final class LevelCodes {
     private static final Pattern NOT_DIGITS = Pattern.compile("\\D+");
     private static final String IS_TEXT = " text, and the codes of the levels would be taken for numbers";
 
+    /** How a number meets a text column. */
+    private enum Use {
+        /** The script tests that column alone for it, so it should be a code. */
+        FOR_THE_COLUMN,
+        WRITTEN_FOR_THE_COLUMN,
+        /** It meets columns of numbers too, as the sentinel 99 does, and should be no code. */
+        BESIDE_NUMBERS,
+        OTHER
+    }
+
     private LevelCodes() {}
 
     public static boolean isRefusal(LarkspurException failure) {
@@ -52,13 +62,25 @@ public final class LevelCodes {
         }
     }
 
+    /**
+     * The same test for equality, where the script writes the number out. {@code X[, "tenure"] == 2} is then meant for "2 years",
+     * though "10+ years" may be the second level. A loop's counter is meant for the codes.
+     */
+    public static Builtin withAWrittenNumber(Builtin test) {
+        return test.after(call -> {
+            if (!call.hasOnlyNumbers()) {
+                requireCodeOnEitherSide(call, true);
+            }
+        });
+    }
+
     private static List<Value> takenForNumbers(Call call) {
         String name = call.name().equals("outer") || call.name().equals("ppred") ? call.text("op") : call.name();
         return switch (name) {
             case AS_NUMBERS, "nrow", "ncol", "length", "colnames", "rownames", "levels", "fold" -> List.of();
             case "t", "[", "[<-", "cbind", "rbind", "append", "list", "as.list" -> List.of();
             case "replace" -> {
-                requireCode(call, call.value("target"), call.value("pattern"));
+                requireCode(call, call.value("target"), call.value("pattern"), false);
                 yield List.of();
             }
             case "siteRows", "atSite", "is.local", "localCohort", "foldCombinations" -> List.of();
@@ -66,8 +88,7 @@ public final class LevelCodes {
             case "write", "print", "toString", "ifRefused", "as.scalar", "castAsScalar" -> List.of();
             case "as.matrix" -> Conversions.unwrapped(call.value("x")) instanceof Items ? call.all() : List.of();
             case "==", "!=", "contains" -> {
-                requireCode(call, call.all().get(0), call.all().get(1));
-                requireCode(call, call.all().get(1), call.all().get(0));
+                requireCodeOnEitherSide(call, false);
                 yield List.of();
             }
             case "<", "<=", ">", ">=", "min", "max", "pmin", "pmax" -> ranked(call);
@@ -96,8 +117,13 @@ public final class LevelCodes {
         return paired ? List.of() : operands;
     }
 
+    private static void requireCodeOnEitherSide(Call call, boolean written) {
+        requireCode(call, call.all().get(0), call.all().get(1), written);
+        requireCode(call, call.all().get(1), call.all().get(0), written);
+    }
+
     /** {@code X[, "term"] == 36} is meant for the level "36" or "36 months", and not for the 36th. */
-    private static void requireCode(Call call, Value coded, Value other) {
+    private static void requireCode(Call call, Value coded, Value other, boolean written) {
         if (!(Conversions.unwrapped(other) instanceof Central numbers) || TextColumns.isIn(numbers)) {
             return;
         }
@@ -105,18 +131,27 @@ public final class LevelCodes {
         boolean aimed = numbers.isScalar()
                 && !call.name().equals("replace")
                 && labels.only().or(labels.turned()::only).isPresent();
+        Use use = aimed
+                ? (written ? Use.WRITTEN_FOR_THE_COLUMN : Use.FOR_THE_COLUMN)
+                : numbers.size() == 1 && (mixesKinds(labels.cols()) || mixesKinds(labels.rows()))
+                        ? Use.BESIDE_NUMBERS
+                        : Use.OTHER;
         boolean eachMeetsAll =
                 (numbers.rows() == 1 && numbers.cols() == 1) || call.name().equals("outer");
         if (eachMeetsAll || numbers.rows() == 1) {
-            requireCodes(call, labels.cols(), numbers, aimed);
+            requireCodes(call, labels.cols(), numbers, use);
         }
         if (eachMeetsAll || numbers.cols() == 1) {
-            requireCodes(call, labels.rows(), numbers, aimed);
+            requireCodes(call, labels.rows(), numbers, use);
         }
     }
 
+    private static boolean mixesKinds(List<Column> columns) {
+        return columns.stream().map(TextColumns::holdsCodes).distinct().count() > 1;
+    }
+
     /** A vector has either a number for each column, or several for one column. */
-    private static void requireCodes(Call call, List<Column> columns, Central vector, boolean aimed) {
+    private static void requireCodes(Call call, List<Column> columns, Central vector, Use use) {
         for (int at = 0; at < columns.size(); at++) {
             if (TextColumns.holdsCodes(columns.get(at))) {
                 double[] numbers = call.graph().need(vector).values();
@@ -124,21 +159,22 @@ public final class LevelCodes {
                         call,
                         columns.get(at),
                         numbers.length == columns.size() ? new double[] {numbers[at]} : numbers,
-                        aimed);
+                        use);
             }
         }
     }
 
-    /** @param aimed whether the script tests this column alone for one number, which should then be a code */
-    private static void requireCodes(Call call, Column text, double[] numbers, boolean aimed) {
+    private static void requireCodes(Call call, Column text, double[] numbers, Use use) {
         String name = TextColumns.originOf(text);
-        Optional<List<String>> filled = call.graph().filledText().levelsOf(name);
-        List<String> levels = TextColumns.hasLostLevels(text) ? filled.orElse(List.of()) : text.levels();
+        FilledText known = call.graph().filledText();
+        boolean filled = TextColumns.hasLostLevels(text) || known.isFilled(text);
+        List<String> levels =
+                TextColumns.hasLostLevels(text) ? known.lostLevelsOf(name).orElse(List.of()) : text.levels();
         boolean countsTheCodes =
                 numbers.length > 1 && IntStream.range(0, numbers.length).allMatch(at -> numbers[at] == at + 1);
         if (!levels.isEmpty()
                 && !countsTheCodes
-                && DoubleStream.of(numbers).anyMatch(number -> isMistaken(number, levels, filled.isPresent(), aimed))) {
+                && DoubleStream.of(numbers).anyMatch(number -> isMistaken(number, levels, filled, use))) {
             throw Errors.script(
                     "column '%s' is text, and is compared with a number".formatted(name),
                     "Put the level in quotes. Its levels are %s. If you mean a level's position in the schema, write X[, \"%s\"] + 0."
@@ -150,15 +186,25 @@ public final class LevelCodes {
      * A column that has been filled may hold any number, and most often 0 or the one after its last code. {@code X == 0} on a
      * whole table is meant for its numbers, and is rightly false in a text column unless a level is spelled so.
      */
-    private static boolean isMistaken(double number, List<String> levels, boolean filled, boolean aimed) {
+    private static boolean isMistaken(double number, List<String> levels, boolean filled, Use use) {
         String digits = number == Math.rint(number) ? Long.toString((long) number) : Double.toString(number);
         if (number >= 1 && number <= levels.size() && number == Math.rint(number)) {
-            return levels.contains(digits) && !levels.get((int) number - 1).equals(digits);
-        } else if (!filled && (aimed || levels.contains(digits))) {
+            String own = levels.get((int) number - 1);
+            return !own.equals(digits)
+                    && (levels.contains(digits)
+                            || use == Use.BESIDE_NUMBERS
+                            || (use == Use.WRITTEN_FOR_THE_COLUMN
+                                    && spell(levels, digits)
+                                    && !spell(List.of(own), digits)));
+        } else if (levels.contains(digits)
+                || (!filled && (use == Use.FOR_THE_COLUMN || use == Use.WRITTEN_FOR_THE_COLUMN))) {
             return !Double.isNaN(number);
         }
-        return number > levels.size() + 1
-                && levels.stream().flatMap(NOT_DIGITS::splitAsStream).anyMatch(digits::equals);
+        return number > levels.size() + 1 && spell(levels, digits);
+    }
+
+    private static boolean spell(List<String> levels, String digits) {
+        return levels.stream().flatMap(NOT_DIGITS::splitAsStream).anyMatch(digits::equals);
     }
 
     /** {@code removeEmpty(target=diag(mask), margin="rows") %*% X}. A short pooled run writes that factor out. */

@@ -192,10 +192,16 @@ public final class Naming {
     /** A column loses its levels to a code beyond them, or {@code table} would leave those rows out. */
     private static List<Column> afterReplacing(Call call, List<Column> axis) {
         return axis.stream()
-                .map(column -> !TextColumns.levelsOf(column).isEmpty()
-                                && call.number("replacement") > column.levels().size()
-                        ? Column.number(column.name())
-                        : column)
+                .map(column -> {
+                    if (TextColumns.levelsOf(column).isEmpty()) {
+                        return column;
+                    } else if (call.number("replacement") > column.levels().size()) {
+                        return Column.number(column.name());
+                    }
+                    return call.number("replacement") < 1
+                            ? call.graph().filledText().fill(column)
+                            : column;
+                })
                 .toList();
     }
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.language.operator.Span;
 import org.larkspur.language.value.Central;
+import org.larkspur.language.value.FilledText;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Rows;
@@ -24,6 +25,8 @@ final class TextColumns {
     private static final String LOST = "\0";
 
     private static final Column UNNAMED = Column.number("");
+
+    private static final Set<String> MIXING = Set.of("ifelse", "min", "max", "pmin", "pmax", "rbind", "[<-");
 
     private TextColumns() {}
 
@@ -101,17 +104,20 @@ final class TextColumns {
         return marked;
     }
 
-    /** {@code replace} leaves a column its levels if the new number is below them. */
     private static void noteFilled(Call call, List<Value> operands, Value result) {
-        boolean all = call.name().equals("replace") && call.number("replacement") < 1;
+        FilledText filled = call.graph().filledText();
+        if (MIXING.contains(call.name())
+                && operands.stream().flatMap(TextColumns::in).anyMatch(filled::isFilled)) {
+            in(result).forEach(filled::mix);
+        }
         Set<String> lost = in(result)
                 .filter(TextColumns::hasLostLevels)
                 .map(TextColumns::originOf)
                 .collect(Collectors.toSet());
         operands.stream()
                 .flatMap(TextColumns::in)
-                .filter(column -> !hasLostLevels(column) && (all || lost.contains(column.name())))
-                .forEach(call.graph().filledText()::add);
+                .filter(column -> !hasLostLevels(column) && lost.contains(column.name()))
+                .forEach(filled::lose);
     }
 
     @SuppressWarnings("ReferenceEquality") // A plain truth value picks the operand itself.

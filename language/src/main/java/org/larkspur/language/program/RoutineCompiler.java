@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.language.builtin.Builtin;
 import org.larkspur.language.builtin.LevelCodes;
@@ -249,7 +250,16 @@ final class RoutineCompiler {
                 scope.readNames().read(call.operand(i));
             }
         }
-        return new Instruction.Apply(builtin, binding.positions(), binding.furtherNames(), wanted);
+        return new Instruction.Apply(
+                testsForANumber(call) ? LevelCodes.withAWrittenNumber(builtin) : builtin,
+                binding.positions(),
+                binding.furtherNames(),
+                wanted);
+    }
+
+    private static boolean testsForANumber(Expr.Application call) {
+        return call.function().matches("[=!]=")
+                && IntStream.of(0, 1).anyMatch(side -> call.operand(side) instanceof Expr.Literal(Number _, int _));
     }
 
     /** A variable that happens to be zero, as at the start of a running total, does not count. */
