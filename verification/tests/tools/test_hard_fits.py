@@ -18,6 +18,7 @@ from .ranking import assert_ranks
 
 ROWS = 8000
 FAMILY, LINK = sm.families, sm.families.links
+SHARES = ["spent", "saved", "repaid"]
 TEXT = ["home", "job"]
 """Two of their levels meet in three rows, so a fit with both has no Hessian."""
 
@@ -49,6 +50,9 @@ def _loans() -> pd.DataFrame:
     columns["assets"], columns["stock"] = (7e7 * np.exp(x / 2)).round(2), (7e7 * np.exp(z / 2)).round(2)
     columns["total"] = (columns["assets"] + columns["stock"]).round(2)
     columns["reported"] = (columns["total"] + (row % 3 - 1) / 100).round(2)
+    columns |= dict(zip(SHARES, random.dirichlet([2, 3, 4], ROWS).T.round(10), strict=True))
+    columns["notches"] = np.where(row % 400 == 0, 4, row % 3)
+    columns["lapsed"] = (noise < columns["notches"] / 2 - 1.5).astype(int)
     return pd.DataFrame(columns)
 
 
@@ -193,11 +197,30 @@ def test_a_total_of_millions_that_is_off_by_a_cent_is_not_taken_for_exact(client
         kind(client=client).fit("loans", "y", ["reported", "assets", "stock"])
 
 
-@known_issue("K19: a dependence that holds to nine digits is taken for exact", symptom="the shares of an exact total")
-def test_nor_is_one_that_is_off_in_its_tenth_digit(client):
+def assert_is_not_taken_for_exact(client, gross):
     with suppress(errors.NumericallyUnstable):
-        total, *parts = Ridge(client=client).fit("loans", "t", ["gross + y / 1e7", "net", "interest"]).coef_
+        total, *parts = Ridge(client=client).fit("loans", "t", [gross, "net", "interest"]).coef_
         assert total != pytest.approx(sum(parts), rel=1e-6, abs=0), "these are the shares of an exact total"
+
+
+def test_nor_is_one_that_is_off_in_its_tenth_digit(client):
+    assert_is_not_taken_for_exact(client, "gross + y / 1e7")
+
+
+@known_issue("K19: a dependence that holds to eleven digits is taken for exact", symptom="the shares of an exact total")
+def test_nor_is_one_that_is_off_in_its_twelfth(client):
+    assert_is_not_taken_for_exact(client, "gross + y / 1e9")
+
+
+def test_shares_that_were_saved_with_ten_decimals_do_not_quite_add_up(client):
+    model = LogisticRegression(C=10, client=client).fit("loans", "y", SHARES)
+    assert_is_within_its_claim(model, _optimum(design_of(model), LOANS.y, True, np.diag([0.1, 0.1, 0.1, 0]), np.zeros(4))[0])
+
+
+def test_a_probit_may_have_its_only_positive_score_in_a_few_rows(client):
+    model = GLM("binomial", "probit", client=client).fit("loans", "lapsed", ["notches"])
+    assert (model.predict(LOANS) > 0.5).sum() == ROWS // 400
+    assert_is_within_its_claim(model, sm.Probit(LOANS.lapsed.to_numpy(), design_of(model)).fit(tol=1e-14, disp=False).params)
 
 
 def test_a_column_that_varies_only_in_rows_of_weight_0_is_held_at_0(client):
