@@ -16,6 +16,7 @@ OTHER = "(other)"
 MISSING = "(missing)"
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 FIRST_DAY, LAST_DAY = ((day - EPOCH.date()).days for day in (date.min, date.max))
+NARROW = np.float32 | np.float16
 ENDLESS = re.compile("[+-]?inf(inity)?", re.IGNORECASE)
 
 
@@ -70,9 +71,10 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
             if getattr(getattr(cells, "dtype", None), "numpy_dtype", None) == np.float32:
                 cells = cells.to_numpy(np.float32, na_value=np.nan)  # pandas would widen its own Float32
             if np.ma.isMaskedArray(cells):
-                cells = cells.filled(np.nan) if cells.dtype.kind == "f" else np.array(cells.tolist(), dtype=object)
+                gap = {"f": np.nan, "m": "NaT", "M": "NaT"}.get(cells.dtype.kind)
+                cells = cells.filled(np.array(gap, cells.dtype)) if gap else np.array(cells.tolist(), dtype=object)
             # NumPy would turn a list of text and NaN into text alone, and widen a 32-bit number beside a NaN.
-            is_mixed = isinstance(cells, list | tuple) and any(isinstance(one, str | bytes | np.float32) for one in cells)
+            is_mixed = isinstance(cells, list | tuple) and any(isinstance(one, str | bytes | NARROW) for one in cells)
             return np.atleast_1d(np.asarray(cells, dtype=object if is_mixed else None))
     raise ValueError(f"the rows lack the column '{name}', which the model needs")
 
@@ -80,6 +82,8 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
 def _coded(column: Column, cells: Any) -> Matrix:
     if cells.dtype.kind == "f" and cells.dtype.itemsize < 8:
         cells = _as_written(cells)
+    if cells.dtype.kind == "m":
+        cells = _elapsed_days(cells)
     if column.kind == "number" and cells.dtype.kind in "fiub":
         return np.asarray(cells, dtype=np.float64)
     if cells.dtype.kind == "M":
@@ -95,8 +99,20 @@ def _coded(column: Column, cells: Any) -> Matrix:
 
 def _as_written(cells: Any) -> Matrix:
     """A 32-bit 0.8 is 0.800000012 when it is widened. The sites take the shortest decimal that gives it."""
-    values, positions = np.unique(cells.astype(np.float32), return_inverse=True)
-    return np.array([float(str(value)) for value in values], dtype=np.float64)[positions]
+    values, positions = np.unique(cells, return_inverse=True)
+    return np.array(list(map(_widened, values)), dtype=np.float64)[positions]
+
+
+def _widened(value: Any) -> float:
+    """A whole number of 16 bits stays as it is."""
+    return float(value if value.itemsize == 2 and value.is_integer() else str(value))
+
+
+def _elapsed_days(durations: Any) -> Any:
+    """Whole days are taken first, since nanoseconds soon have more digits than a double."""
+    day = np.timedelta64(1, "D")
+    whole = abs(durations).astype("timedelta64[D]")
+    return np.sign(durations / day) * (whole / day + (abs(durations) - whole) / day)
 
 
 def _decoded(cell: bytes, column: Column) -> str:
@@ -114,8 +130,12 @@ def _code(column: Column, codes: Mapping[str, float], cell: Any) -> float:
     """`codes` has a level's code for each of `levels_by_text`."""
     if isinstance(cell, bytes):
         cell = _decoded(cell, column)
-    elif isinstance(cell, np.float32):
-        cell = float(str(cell))
+    elif isinstance(cell, NARROW):
+        cell = _widened(cell)
+    elif isinstance(cell, timedelta | np.timedelta64):
+        cell = float(_elapsed_days(np.timedelta64(cell)))
+    elif column.kind == "date":
+        cell = getattr(cell, "start_time", cell)  # a period of pandas
     text = stripped(str(cell))
     if not isinstance(cell, str) and text in ("None", "nan", "NaT", "<NA>"):
         return np.nan

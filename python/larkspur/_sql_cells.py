@@ -1,6 +1,7 @@
 """Reads a raw column in SQL as `_coding` reads it in Python: as a number, or as a level's name. NULL is a missing cell."""
 
 import math
+import re
 from collections.abc import Callable, Iterable
 from itertools import permutations, product
 from typing import NamedTuple
@@ -33,7 +34,7 @@ class CellReader:
         self._define = define
 
     def read(self, column: Column, raw: str) -> Reading:
-        text = self._define(f"trim(CAST({raw} AS TEXT), {self._characters(BLANKS)})", [])
+        text = self._define(f"trim({self._text(column, raw)}, {self._characters(BLANKS)})", [])
         if column.kind == "text":
             return self._level(column, text, typed=self._define(f"typeof({raw}) NOT IN ('text', 'VARCHAR')", []))
         word = f"lower({text})"
@@ -48,6 +49,22 @@ class CellReader:
             ]
         value = self._define(case([f"WHEN {gap} THEN NULL", *cases]), [gap])
         return Reading(value, [self._define(f"{gap} OR {value} IS NOT NULL", [value])])
+
+    def _text(self, column: Column, raw: str) -> str:
+        """DuckDB's own text of a cell has a duration's units, escapes for its bytes, and all of a decimal's zeros."""
+        text = f"CAST({raw} AS TEXT)"
+        if self._is_sqlite:
+            return text
+        ticks, day = f"epoch_us(CAST({text} AS INTERVAL))", 86_400_000_000
+        cases = [
+            f"WHEN typeof({raw}) = 'INTERVAL' THEN CAST({ticks} // {day} + {ticks} % {day} / {day} AS TEXT)",
+            f"WHEN typeof({raw}) = 'BLOB' THEN decode(CAST({text} AS BLOB))",
+            f"WHEN typeof({raw}) NOT LIKE 'DECIMAL%' OR {text} NOT LIKE '%.%' THEN {text}",
+            f"WHEN regexp_matches({text}, '[0-9][.]0*$') THEN split_part({text}, '.', 1)",
+            f"ELSE CAST(CAST({text} AS DOUBLE) AS TEXT)",
+        ]
+        is_level = [f"WHEN {among(f'trim({text})', map(stripped, column.levels))} THEN {text}"] if column.levels else []
+        return case(is_level + cases)
 
     def _number(self, text: str, cell: str) -> str:
         value = f"CAST({cell} AS DOUBLE)"
@@ -135,9 +152,11 @@ def _accent_forms(text: str) -> set[str]:
 
 
 def _typed_texts(level: str) -> tuple[str, ...]:
-    """The texts of the flag or the number for which a level may have been taken."""
+    """The texts of the flag, the time or the number for which a level may have been taken."""
     if level.lower() in ("false", "true"):
         return level.lower(), str(int(level.lower() in YES))
+    if re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", level):
+        return (f"{level} 00:00:00",)
     try:
         return repr(float(level)), repr(float(level)).removesuffix(".0")
     except ValueError:

@@ -47,6 +47,7 @@ def client(tmp_path_factory):
     loans["rate"] = random.integers(1, 11, rows) / 10
     loans["issued"] = pd.Timestamp("2023-01-01") + pd.to_timedelta(random.integers(0, 60, rows), "D")
     loans = loans.mask(random.random(loans.shape) < 0.1).assign(margin=random.normal(size=rows))
+    loans["branch"] = random.choice(["1", "20", "0.5", "2023-01-31", *"ABCDEFGH"], rows)
     with cluster_of(tmp_path_factory.mktemp("cells"), {"north": loans}, ANY_SCRIPT) as cluster:
         yield larkspur.connect(cluster.folder)
 
@@ -103,6 +104,40 @@ def test_a_32_bit_number_on_an_edge_stays_in_its_bin(client):
     assert_array_equal(model.predict(narrow[:, None]), scores)
     for kind in "FLOAT", "DECIMAL(38, 18)":
         assert_allclose(in_sql(model, "duckdb", rates, kind), scores, rtol=1e-12)
+
+
+def test_so_does_one_of_16_bits(client):
+    model, rates = fitted(client, "rate", encoding="onehot"), np.append(np.arange(1, 11) / 10, np.nan)
+    for cells in rates.astype(np.float16), [*rates[:-1].astype(np.float16), np.nan]:
+        assert_array_equal(model.predict({"rate": cells}), model.predict({"rate": rates}))
+
+
+def test_a_duration_is_read_in_days(client):
+    model, days = fitted(client, "rate"), [400, -1.25, 0, np.nan]
+    scores, elapsed = model.predict({"rate": days}), pd.Series(pd.to_timedelta(days, "D"))
+    ticks = elapsed.to_numpy("timedelta64[ns]")
+    forms = [elapsed, list(elapsed), ticks.astype("timedelta64[s]"), np.array(list(ticks), dtype=object)]
+    for cells in *forms, np.ma.masked_where(np.isnan(days), ticks):
+        assert_array_equal(model.predict({"rate": cells}), scores)
+    assert_allclose(in_sql(model, "duckdb", ["400 days", "-30 hours", "0 days", None], "INTERVAL"), scores, rtol=1e-12)
+
+
+def test_a_period_is_read_as_its_first_day(client):
+    model = fitted(client, "issued")
+    assert model.predict({"issued": pd.Series([pd.Period("2023-02")])}) == model.predict({"issued": ["2023-02-01"]})
+
+
+@pytest.mark.parametrize(
+    ("name", "kind", "cells", "levels"),
+    [
+        ("branch", "DECIMAL(38, 10)", ["1", "20", "0.5"], ["1", "20", "0.5"]),
+        ("branch", "TIMESTAMP", ["2023-01-31"], ["2023-01-31"]),
+        ("purpose", "BLOB", [r"Cr\xC3\xA9dit G\xC3\xA9n\xC3\xA9ral", "car"], ["Crédit Général", "car"]),
+    ],
+)
+def test_a_level_may_be_stored_as_another_type_than_text(client, name, kind, cells, levels):
+    model = fitted(client, name)
+    assert_allclose(in_sql(model, "duckdb", cells, kind), model.predict({name: levels}), rtol=0, atol=1e-12)
 
 
 def test_the_zone_of_a_session_moves_no_time(client):
