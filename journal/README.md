@@ -737,6 +737,7 @@ One entry for each bug, under its id.
 | [2152](2152-A2-a-cap-in-a-later-loop.md) | A2: a later or outer loop capped a result that had few digits |
 | [2153](2153-R10-a-zero-across-sites-hid-a-balance.md) | R10: a zero across sites hid a balance that had rounded |
 | [2154](2154-R7-ties-under-the-narrowed-rule.md) | R7: ties were held only to NumPy in any order of the rows |
+| [2155](2155-a-masked-sums-pivot-was-sized-too-small.md) | A masked sum's pivot was sized too small |
 | [2156](2156-the-fuzzer-on-aged-books.md) | The fuzzer on aged books |
 | [2201](2201-C1-gaps-are-filled-with-the-maximum.md) | C1: Gaps were filled with a column's largest value |
 | [2202](2202-C2-a-ratios-bins-count-other-rows.md) | C2: The bins of a ratio counted other rows than they held |
@@ -863,3 +864,12 @@ One entry for each bug, under its id.
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
+| [3200](3200-K4-a-score-of-few-values.md) | K4: a score of few values repeats its terms too |
+| [3201](3201-K11-windows-in-carried-recipes.md) | K11: windows in carried recipes, and a margin that more runs removed |
+| [3202](3202-A2-the-last-turn-of-an-outer-loop.md) | A2: nothing corrects an outer loop's last turn |
+| [3203](3203-R7-chaos-before-a-later-loop.md) | R7: a later loop hid the chaos of an earlier one |
+| [3204](3204-K20-numbers-that-were-taken-for-codes.md) | K20: numbers that were taken for codes |
+| [3205](3205-K19-how-near-a-dependence-must-be.md) | K19: how near a dependence must be to count as exact |
+| [3206](3206-E9-a-probits-tail-was-a-filter.md) | E9: a probit's tail was taken for a filter |
+| [3207](3207-C18-C19-cells-of-other-types.md) | C18, C19: the client misread durations, decimals and bytes |
+| [3208](3208-R10-K22-K49-what-stays-open.md) | R10, K22, K49: what stays open, and why |

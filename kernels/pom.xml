@@ -31,6 +31,11 @@
       <artifactId>ojalgo</artifactId>
       <version>55.0.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

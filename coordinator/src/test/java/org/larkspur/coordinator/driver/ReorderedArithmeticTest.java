@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.larkspur.coordinator.driver.MemoryConsortium.ROWS;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
@@ -406,6 +407,28 @@ class ReorderedArithmeticTest {
                 .atPartner("b", table(1, (row, _) -> new double[] {3e12, -1e12, 0, 0}[row % 4]));
 
         scripts.assertFails(withPartner() + "B = 1 + t(read('a')) %*% read('b')", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void largeAmountsAndAPartnersFlagThatShareNoRowGiveZero() throws InterruptedException {
+        consortium
+                .atLenders("a", table(1, (row, _) -> row % 2 == 0 ? 250_000.25 + row : 0))
+                .atPartner("b", table(1, (row, _) -> row % 2));
+
+        scripts.assertRight(withPartner() + "B = t(read('a')) %*% read('b')");
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K49: whole numbers that balance across sites are taken to have rounded",
+            symptom = "rounding alone")
+    void aSumOfLargeWholeNumbersAcrossSitesIsExact() {
+        consortium
+                .atLenders("a", table(1, (row, _) -> 1e12 + row))
+                .atPartner("b", table(1, (row, _) -> row % 5 + 0.25 - 1e12));
+
+        assertThatCode(() -> scripts.assertRight(withPartner() + "B = sum(read('a') + round(read('b')))"))
+                .doesNotThrowAnyException();
     }
 
     @Test
