@@ -11,9 +11,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 
 /** In each book two columns tell the same rows apart, but for one borrower. The library sums the incomes by each column. */
@@ -99,6 +104,19 @@ class CoincidingGroupsTest {
             assertThat(north.released.get("income").keySet())
                     .map(BitSet::cardinality)
                     .contains((int) rows);
+        }
+    }
+
+    @Test
+    void aCodeDoesNotGiveWayToALevelOfOneRow() throws IOException {
+        SortedMap<Long, Loan> book = bookOf(Pair.POOL_AND_FLAG, ODD_ROW);
+        book.replaceAll((_, old) -> new Loan(
+                old.id(), old.income(), old.debt(), old.home(), old.home() == 0 ? 3 : random.nextInt(1, 3), 0));
+        try (Lender north = new Lender(root.resolve("north"), 50, "", book)) {
+            RowExpr loans = RowExpr.source(new DatasetName("loans"), 5);
+            RowExpr first = loans.select(3).zip(BinaryOp.LESS_OR_EQUAL, RowExpr.ONE);
+
+            assertThat(LibraryBinsTest.incomeIn(first, north)).isInstanceOf(Cells.class);
         }
     }
 

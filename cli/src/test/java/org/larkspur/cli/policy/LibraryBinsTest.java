@@ -179,7 +179,7 @@ class LibraryBinsTest {
                 .value();
     }
 
-    private static Answer incomeIn(RowExpr bin, Lender lender) {
+    static Answer incomeIn(RowExpr bin, Lender lender) {
         Fragment sum =
                 new Fragment.Sums(Cohort.allOf(new DatasetName("loans")), bin.zip(BinaryOp.MULTIPLY, LOANS.select(0)));
         JobScript means =
