@@ -10,11 +10,11 @@ class BugShown(AssertionError):
     """The one failure that a known issue's test may end in."""
 
 
-def known_issue(reason: str, symptom: str, run=True):
+def known_issue(reason: str, symptom: str):
     """The reason starts with the bug's id. The symptom is a pattern for the message of the assertion that shows the bug.
 
     Any other failure fails the test, and so does a pass.
-    `--runxfail` shows the failures, and also runs what is not run otherwise.
+    `--runxfail` shows the failures.
     """
 
     def mark(test):
@@ -27,6 +27,6 @@ def known_issue(reason: str, symptom: str, run=True):
                     raise BugShown(str(failure)) from failure
                 raise
 
-        return pytest.mark.xfail(reason=reason, raises=BugShown, run=run, strict=True)(showing_the_bug)
+        return pytest.mark.xfail(reason=reason, raises=BugShown, strict=True)(showing_the_bug)
 
     return mark
