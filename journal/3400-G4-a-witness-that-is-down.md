@@ -10,7 +10,9 @@
 - The site is sent no progress, so it still has its answer after any crash. Its first heartbeat now carries that answer to a leader too.
 - If it is ahead, nothing more is accepted or completed, and the ledger refuses as it would have at its start. The answer is stored, or one more restart would pass.
 
-**Cost.** After all three coordinators or a lone one's machine restart while a site is down, a mistyped or expired id gets 503 until the site connects or is removed.
+An independent model-run check of clients' records then showed a wider case: three that were put back went on 6 s after their own start, though no site had connected yet. Without a receipt they now wait for the first site, as a lone coordinator does.
+
+**Cost.** After their machines restart, three coordinators accept no job until a site connects. After all three coordinators or a lone one's machine restart while a site is down, a mistyped or expired id gets 503 until the site connects or is removed.
 
 **What stays.** Until the site is heard, the coordinator cannot tell this from a reboot during an outage, in which promise 5 wants other jobs to run. So it still believes what it knew of that site, and a job leaves out a dataset that the site first published after the snapshot.
 A `request_id` of the lost time makes a second job, and lists lack the lost jobs.

@@ -5,7 +5,7 @@ import json
 import math
 import re
 from collections import defaultdict
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
 from typing import Iterator
@@ -101,7 +101,10 @@ class Order:
 
     def as_of(self, moment: float) -> "Order":
         """With only what its client had been told by then, which a backup that began then must hold."""
-        return Order(self.work, self.analyst, self.request_id, [each for each in self.exchanges if each.received < moment])
+        told = [each for each in self.exchanges if each.received < moment]
+        # The backup may hold a later job too, so its first request counts as sent and never answered.
+        unanswered = [replace(each, status=None, reply=None) for each in self.exchanges[:1]]
+        return Order(self.work, self.analyst, self.request_id, told or unanswered)
 
     def met(self, fault: "Fault") -> bool:
         return fault.ordered < self.ending.received and self.placed < fault.recovered

@@ -166,11 +166,11 @@ def _unstored(record: Record, times: dict[int, float]) -> int:
 
 
 def _check_that_it_was_resumed(record: Record, order: Order, first_attempt: Steps, findings: Findings) -> None:
-    """An attempt that has had the time to store its pins outlives its leader, unless a site has lost something."""
+    """An attempt that has had the time to store its pins outlives its leader, unless a site has lost something or was removed."""
     if order.result["attempt"] == 1 or 0 not in first_attempt or _unstored(record, first_attempt[0]) == len(first_attempt[0]):
         return
     if not any(
-        fault.disk != "kept" or (fault.kind in ("kill", "rot") and not fault.may_cost_a_leader)
+        fault.disk != "kept" or (fault.kind in ("kill", "rot", "removal") and not fault.may_cost_a_leader)
         for fault in record.faults
         if fault.ordered < order.ending.received
     ):

@@ -113,9 +113,19 @@ final class NodeChecks {
             } else {
                 findings.add(keys.covers(peer.api().getHost()));
                 ProtocolChecks.at(peer.api(), config.ca()).ifPresent(findings::add);
+                ProtocolChecks.healthOf(peer.api(), config.ca())
+                        .ifPresent(health ->
+                                findings.add(ofRole(health.path("role").asText())));
             }
         }
         return findings;
+    }
+
+    static Finding ofRole(String role) {
+        return role.equals("leader") || role.equals("follower")
+                ? Finding.ok("service", role)
+                : Finding.failed(
+                        "service", role + ", so it serves no job; the coordinator's output says what it waits for");
     }
 
     private static String datasetsIn(Path folder) throws IOException {

@@ -323,7 +323,7 @@ public final class Ledger implements Closeable {
             return true;
         }
         LastBeginning last = LastBeginning.in(table());
-        if (!config.isAlone() || last.raftTerm() == 0) {
+        if (replica.foundItsReceipt() || last.raftTerm() == 0) {
             witnesses.waitOnlyBrieflyFrom(startedAt);
         }
         unheard = UnheardSites.in(table());

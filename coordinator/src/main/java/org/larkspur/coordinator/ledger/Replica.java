@@ -61,6 +61,7 @@ final class Replica implements Closeable {
     private final MarkReceipt receipt;
     private final RecoveryGuard recoveryGuard;
     private final PeerCensus census;
+    private final boolean foundItsReceipt;
     private LedgerMachine machine;
     private Scrubber scrubber;
     private SpareDatabase spare;
@@ -82,6 +83,7 @@ final class Replica implements Closeable {
         receipt = own(new MarkReceipt(config.markDir()));
         recoveryGuard = new RecoveryGuard(mark, config.isAlone() ? new MarkReceipt() : receipt);
         try {
+            foundItsReceipt = mark.position().isPresent() && receipt.confirms(mark.revision());
             census = new PeerCensus(config.stateDir(), mark, recoveryGuard, peerMarks);
             if (config.isAlone()) {
                 startAlone();
@@ -212,6 +214,11 @@ final class Replica implements Closeable {
         return keepsOwnReceipt;
     }
 
+    /** Whether only its process has restarted since its mark was last written. */
+    boolean foundItsReceipt() {
+        return foundItsReceipt;
+    }
+
     /** From now on a lone coordinator can restart without the sites' word, for as long as its machine stays up. */
     void takeAsCurrent() throws IOException {
         if (config.isAlone()) {
@@ -309,7 +316,7 @@ final class Replica implements Closeable {
     }
 
     private void startAlone() throws IOException {
-        if (mark.position().isPresent() && receipt.confirms(mark.revision())) {
+        if (foundItsReceipt) {
             takeAsCurrent();
         } else {
             receipt.withdraw(); // Or an old mark could grow into it.

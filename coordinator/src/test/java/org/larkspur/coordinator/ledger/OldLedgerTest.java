@@ -159,6 +159,21 @@ class OldLedgerTest {
     }
 
     @Test
+    void threeThatWerePutBackWaitForTheFirstSiteHoweverLongItTakes() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            cluster.leader().ada().complete(1, 1);
+            String later = completeAJobAndPutBack(cluster);
+            cluster.reports = Map.of(NORTH, Optional.empty());
+            startAll(cluster);
+
+            Node elected = cluster.leader();
+            await().during(Duration.ofSeconds(7)).until(elected.ledger::awaitsSites);
+
+            NewLedgerTest.assertServesNothing(elected, later);
+        }
+    }
+
+    @Test
     void consentWhileASiteIsSilentCountsAsALossHoweverLongTheLedgerHasWaited() throws IOException {
         Files.createFile(folder.resolve(LedgerConfig.ACCEPT_LOSS));
         SiteWitnesses witnesses = new SiteWitnesses(folder);
