@@ -880,3 +880,4 @@ One entry for each bug, under its id.
 | [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
 | [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |
 | [3405](3405-G22-doctor-passed-a-refused-ledger.md) | G22: `doctor` passed a coordinator whose ledger was refused |
+| [3406](3406-G23-a-damaged-record-of-ranges-was-not-named.md) | G23: a partner's damaged record of ranges was not named |

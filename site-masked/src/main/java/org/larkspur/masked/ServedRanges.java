@@ -58,7 +58,11 @@ final class ServedRanges {
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L, holding.rows()));
         try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + suffix)) {
             for (Path file : files) {
-                ends.addAll(List.of(JsonFile.read(file, Long[].class)));
+                try {
+                    ends.addAll(List.of(JsonFile.read(file, Long[].class)));
+                } catch (IOException e) {
+                    throw new IOException(file + " cannot be read. Copy the one of that name from the other disk", e);
+                }
             }
         } catch (DirectoryIteratorException e) {
             throw e.getCause();
