@@ -70,8 +70,10 @@ public final class Gateway implements AutoCloseable {
                 evaluator,
                 new MissingLine(markFolder),
                 new ProvisionalStore(markFolder),
-                new LedgerWitness(markFolder));
+                new LedgerWitness(markFolder),
+                new LastLeaderClock(clock));
         ServedJobs served = new ServedJobs(markFolder);
+        served.catchUp(log, store.versions());
         this.attempts =
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.ledger()
@@ -143,6 +145,7 @@ public final class Gateway implements AutoCloseable {
         }
         clock.tick();
         attempts.served().retry();
+        attempts.served().logHasReached(log.head().seq());
         if (isConnected()) {
             admittedAt = clock.nanos();
         }

@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -17,13 +20,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
-import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.LoggedJob;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.OrphanedFiles;
 import org.slf4j.Logger;
@@ -38,6 +43,7 @@ public final class ServedJobs {
     private static final Logger LOG = LoggerFactory.getLogger(ServedJobs.class);
 
     private static final int MOST_UNWRITTEN = 20_000;
+    private static final int MOST_LINES_TO_READ_AGAIN = 50_000;
 
     /** A file system merges the syncs that come at once, so a burst of jobs does not wait for one after another. */
     private static final Executor SYNCERS = Executors.newFixedThreadPool(
@@ -53,34 +59,93 @@ public final class ServedJobs {
     private record Note(Path file, JobId job, String line) {}
 
     private final Path folder;
+    /** Names a line of the boundary log, up to which all jobs are noted. */
+    private final Path position;
+
+    private long notedUpTo;
+    private volatile boolean hasDroppedANote;
+
     private final Queue<Note> unwritten = new LinkedBlockingQueue<>(MOST_UNWRITTEN);
     private final AtomicBoolean retrying = new AtomicBoolean();
     private final Map<JobId, CompletableFuture<Void>> syncing = new ConcurrentHashMap<>();
 
     public ServedJobs(Path markFolder) {
         this.folder = markFolder.resolve("served-jobs");
+        this.position = markFolder.resolve("served-jobs-up-to");
     }
 
     void note(DataVersion version, AnalystId analyst, JobScript script, Job job) {
-        Note note = new Note(fileOf(version, analyst, script), job.id(), job.line());
+        note(new Note(fileOf(version, analyst, script), job.id(), job.line()));
+    }
+
+    private void note(Note note) {
         try {
             write(note);
         } catch (IOException e) {
+            boolean kept = unwritten.offer(note);
+            if (!kept) {
+                hasDroppedANote = true;
+            }
             LOG.warn(
-                    unwritten.offer(note)
+                    kept
                             ? "job {}: it cannot be noted for now: {}"
                             : "job {}: it cannot be repeated after the next publication: {}",
-                    job.id(),
+                    note.job(),
                     e.toString());
         }
     }
 
-    /** For a job whose sites are not known, and which is therefore served again with any. */
-    public void noteWithoutSites(DataVersion version, AnalystId analyst, Subject script, JobId job) throws IOException {
-        write(new Note(
-                fileOf(version, analyst, JobScript.knownBy(Optional.of(script.lineage()))),
-                job,
-                lineWithoutSites(job)));
+    /** Notes those that have no line yet. A job whose sites are not known is served again with any. */
+    public void noteAll(Stream<LoggedJob> jobs) {
+        Map<Path, Set<String>> present = new HashMap<>();
+        jobs.forEach(job -> {
+            Path file = fileOf(
+                    job.version(),
+                    job.analyst(),
+                    JobScript.knownBy(Optional.of(job.script().lineage())));
+            String line =
+                    job.sites().map(sites -> new Job(job.id(), sites).line()).orElse(lineWithoutSites(job.id()));
+            if (present.computeIfAbsent(
+                            file, _ -> new HashSet<>(textOf(file).lines().toList()))
+                    .add(line.strip())) {
+                note(new Note(file, job.id(), line));
+            }
+        });
+        awaitSyncs();
+    }
+
+    /** For a site's start. Its disk may have been full, or been replaced by an older or an empty one. */
+    void catchUp(BoundaryLog log, Collection<DataVersion> versions) throws IOException {
+        String stored = textOf(position);
+        notedUpTo = stored.matches("\\d{1,18}")
+                        && Long.parseLong(stored) <= log.head().seq()
+                ? Long.parseLong(stored)
+                : 0;
+        noteAll(LoggedJob.allIn(log.folder(), notedUpTo).filter(job -> versions.contains(job.version())));
+    }
+
+    /** Now and then spares the next start the log up to this line. A job is noted before it is logged. Waits for no disk. */
+    void logHasReached(long seq) {
+        if (seq - notedUpTo >= MOST_LINES_TO_READ_AGAIN && unwritten.isEmpty() && !hasDroppedANote) {
+            notedUpTo = seq;
+            SYNCERS.execute(() -> {
+                awaitSyncs();
+                try {
+                    Durable.write(position, Long.toString(seq).getBytes(StandardCharsets.US_ASCII));
+                } catch (IOException e) {
+                    LOG.debug("The next start will read more of the boundary log", e);
+                }
+            });
+        }
+    }
+
+    /** Empty if it cannot be read. */
+    private static String textOf(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            return "";
+        }
     }
 
     private static String lineWithoutSites(JobId job) {
@@ -118,7 +183,7 @@ public final class ServedJobs {
     }
 
     /** Likewise for every job. */
-    public void awaitSyncs() {
+    private void awaitSyncs() {
         syncing.values().forEach(CompletableFuture::join);
     }
 
@@ -132,12 +197,8 @@ public final class ServedJobs {
     }
 
     boolean has(DataVersion version, AnalystId analyst, JobScript script, Job job) {
-        try {
-            String lines = Files.readString(fileOf(version, analyst, script), StandardCharsets.ISO_8859_1);
-            return lines.contains(job.line()) || lines.contains(lineWithoutSites(job.id()));
-        } catch (IOException _) {
-            return false;
-        }
+        String lines = textOf(fileOf(version, analyst, script));
+        return lines.contains(job.line()) || lines.contains(lineWithoutSites(job.id()));
     }
 
     /** For a step of an attempt that the site has forgotten, which names neither the job that it repeats nor its sites. */

@@ -108,6 +108,21 @@ class PartRuleTest {
     }
 
     @Test
+    void aGradientDoesNotGiveTheOneLossOfALevel() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] *= row[DEBT] >= 25 || key == 1 ? 1 : 0);
+        open(50, "");
+        IntFunction<RowExpr> gradientUnder = edge -> {
+            RowExpr level = site.test("debt", BinaryOp.LESS, edge);
+            RowExpr predicted = level.times(Matrix.scalar(0.5)).map(UnaryOp.EXP);
+            return level.zip(BinaryOp.MULTIPLY, site.column("other").zip(BinaryOp.SUBTRACT, predicted));
+        };
+
+        assertCleared(site.sum(gradientUnder.apply(50)));
+        assertStays(site.sum(gradientUnder.apply(25)));
+    }
+
+    @Test
     void anAmountMayBeZeroInAFewRowsOfASegment() throws IOException {
         add(0, 3000);
         open(50, "\"short\": [1]");
@@ -302,6 +317,16 @@ class PartRuleTest {
         assertStays(site.sum(site.column("other"), isLong()));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAmountMayBeAShareOfAnotherInAllRowsButNotInAllButOne(boolean butOne) throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = butOne && key == 1 ? 77 : Math.rint(1.75 * row[INCOME]) / 100);
+        open(50, "");
+
+        assertThat(site.sum(site.column("other")) instanceof Verdict.Refused).isEqualTo(butOne);
+    }
+
     @Test
     void anAmountWithFewValuesHidesNoExceptionInABin() throws IOException {
         add(0, 3000);
@@ -375,7 +400,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: two flags may be near copies within one segment", symptom = "the sum left")
     void twoFlagsMayNotBeNearCopiesInASegment() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> {
@@ -388,7 +412,6 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X8: a count gives its one exception in a bin", symptom = "the sum left")
     void aCountHidesNoExceptionInABin() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] = key == 1 ? 7 : row[DEBT] < 50 ? 1 : 2);
@@ -398,7 +421,15 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: the bins of two columns may nearly coincide", symptom = "the sum left")
+    void aCountThatVariesAsCountsDoIsSummedInASmallBin() throws IOException {
+        add(0, 3000);
+        book.values().forEach(row -> row[OTHER] = random.nextInt(1, 4));
+        open(50, "");
+
+        assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 2).zip(BinaryOp.MULTIPLY, site.column("other"))));
+    }
+
+    @Test
     void theZerosOfTwoColumnsMayNotNearlyCoincide() throws IOException {
         add(0, 3000);
         book.headMap(600L).values().forEach(row -> row[DEBT] = 0);
@@ -407,6 +438,16 @@ class PartRuleTest {
 
         assertStays(
                 site.sum(site.test("other", BinaryOp.LESS_OR_EQUAL, 0).zip(BinaryOp.MULTIPLY, site.column("income"))));
+    }
+
+    @Test
+    @KnownIssue(value = "X12: a relation among three columns may fail in one row", symptom = "the sum left")
+    void aTotalMayNotMissItsItemsInOneRow() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] = row[INCOME] + (key == 1 ? 777 : row[DEBT]));
+        open(50, "");
+
+        assertStays(site.sum(site.column("other")));
     }
 
     private static void assertStays(Verdict verdict) {
