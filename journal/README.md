@@ -889,7 +889,7 @@ One entry for each bug, under its id.
 | [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
 | [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |
 | [3405](3405-G22-doctor-passed-a-refused-ledger.md) | G22: `doctor` passed a coordinator whose ledger was refused |
-| [3406](3406-G23-a-damaged-record-of-ranges-was-not-named.md) | G23: a partner's damaged record of ranges was not named |
+| [3406](3406-G23-a-damaged-record-of-ranges-was-not-named.md) | G23: a partner's damaged record of ranges was believed, or not named |
 | [3306](3306-T32-an-old-mark-disk-ended-all-repeats.md) | T32: After an old or empty mark disk, no job on a kept version could be repeated |
 | [3307](3307-T33-a-repeat-waited-for-a-site-that-it-did-not-need.md) | T33: A queued repeat waited for a site that it did not need |
 | [3400](3400-G4-a-witness-that-is-down.md) | G4: an old ledger passed while the sites that knew better were down |

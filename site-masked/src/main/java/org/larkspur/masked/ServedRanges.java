@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.Rules;
@@ -39,9 +40,14 @@ final class ServedRanges {
         String suffix = "-%016x%016x.json"
                 .formatted(holding.keys().high(), holding.keys().low());
         NavigableSet<Long> ends = new TreeSet<>();
+        NavigableSet<Long> unproven = new TreeSet<>();
         for (Path folder : folders) {
-            ends.addAll(endsIn(folder, suffix, holding));
+            NavigableSet<Long> copy = endsIn(folder, suffix, holding);
+            ends.addAll(copy);
+            Stream.of(first, first + rows).filter(end -> !copy.contains(end)).forEach(unproven::add);
         }
+        // An end that only one copy has may be a damaged digit, so it is judged like a new one.
+        ends.removeAll(unproven);
         if (!JointGate.admitsRange(rules, ends, first, rows)) {
             return false;
         }
