@@ -907,3 +907,5 @@ One entry for each bug, under its id.
 | [3207](3207-C18-C19-cells-of-other-types.md) | C18, C19: the client misread durations, decimals and bytes |
 | [3208](3208-R10-K22-K49-what-stays-open.md) | R10, K22, K49: what stays open, and why |
 | [2806](2806-H12-short-jobs-in-an-outage.md) | H12: Short jobs outlasted another site's outage |
+| [2807](2807-weakened-promises-and-pages-that-disagreed.md) | Weakened promises, and pages that disagreed |
+| [2808](2808-a-third-record-against-the-promises.md) | A third record against the promises |
