@@ -20,3 +20,6 @@ At two they run one at a time, by counting for half of the jobs' memory, and at 
 An innocent job can still be blamed if two fresh culprits in turn fill the heap while it runs as a suspect.
 
 **Tests.** `HeapSuspectsTest`, `JobLimitsTest.amongOthersOnlyTheJobThatKeepsFillingTheHeapFails` and `StalledLinkTest.aStepThatCouldNotBeSentDoesNotSpoilTheLink`. All throw the error themselves.
+
+One run filled a real heap of 256 MB, under a collector whose regions wasted half of each matrix. Two jobs met the error and started again. The second full heap struck the links' thread and ended the process,
+with two counts on file for each of the four jobs. It was not restarted, so the way from there to the blame has been seen only in the tests.
