@@ -27,4 +27,4 @@ def test_a_job_completes_though_its_leader_hears_no_site(tmp_path):
         links[leader].largest[UP] = 0
 
         expect.completes(cluster.run(SCRIPT, {}))
-        assert cluster.leader() != leader
+        assert eventually(cluster.leader, 60, "a leader") != leader

@@ -1,7 +1,9 @@
 """An erasure, done as the manual says, leaves the borrower's text on neither of a site's disks."""
 
 import json
-import time
+import os
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -9,6 +11,18 @@ import pandas as pd
 from ...harness.cluster import eventually, running_cluster
 
 RARE_EMPLOYER = "Quillfeather Dental Surgery"
+
+
+def files_with_the_employer(site):
+    """A running site may delete files and folders meanwhile."""
+    left = []
+    for disk in "state", "marks":
+        for folder, _, names in os.walk(site / disk):
+            for name in names:
+                with suppress(FileNotFoundError):
+                    if (file := Path(folder, name)).is_file() and RARE_EMPLOYER.encode() in file.read_bytes():
+                        left.append(name)
+    return left
 
 
 def test_an_erased_borrowers_rare_value_is_in_no_file(tmp_path):
@@ -19,13 +33,13 @@ def test_an_erased_borrowers_rare_value_is_in_no_file(tmp_path):
         rows.to_csv(folder / "loans.csv", index_label="key")
     with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as cluster:
         site = cluster.folder / "nodes" / "north"
+        assert files_with_the_employer(site)
 
         cluster.command("publish", "--allow-dropped-rows", "north", tmp_path / "next")
         (site / "policy.json").write_text(json.dumps(json.loads((site / "policy.json").read_text()) | {"kept_versions": 0}))
         listed = site / "marks" / "store" / "publications.json"
         eventually(lambda: len(json.loads(listed.read_text())["publications"]) == 1, 185, "the old version to go")
-        time.sleep(5)
+        eventually(lambda: not files_with_the_employer(site), 60, "its files to go")
 
-    files = [file for folder in ("state", "marks") for file in (site / folder).rglob("*") if file.is_file()]
-    left = [file.name for file in files if RARE_EMPLOYER.encode() in file.read_bytes()]
+    left = files_with_the_employer(site)
     assert not left, f"the erased borrower's employer is in {left}"

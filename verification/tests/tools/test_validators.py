@@ -55,7 +55,8 @@ def test_bounds_are_narrow_where_a_small_lender_allows_one_bin(model, rows, bad)
     found = model.validate("loans", BAD)
     assert len(found.calibration) == 1
     assert_ranks(found, bad, model.decision_function(rows))
-    assert np.ptp(found.auc_bounds) < 0.08 and np.ptp(found.ks_bounds) < 0.11
+    # Without blurring they are 0.057 and 0.087 wide. It adds up to 0.005, by each cluster's secret.
+    assert np.ptp(found.auc_bounds) < 0.066 and np.ptp(found.ks_bounds) < 0.1
     low, high = found.auc_interval()
     assert low < found.auc < high and high - low == pytest.approx(2 * 1.96 * found.auc_std_error, rel=0.01)
 

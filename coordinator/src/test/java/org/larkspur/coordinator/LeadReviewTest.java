@@ -1,6 +1,5 @@
 package org.larkspur.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
@@ -29,7 +28,7 @@ class LeadReviewTest {
 
                 hearing = cluster.nodes;
                 await().until(() -> first.ada().get("/v1/jobs").status() == 200);
-                assertThat(first.leads()).isTrue();
+                await().until(first::leads);
             } finally {
                 reviews.forEach(LeadReview::close);
             }

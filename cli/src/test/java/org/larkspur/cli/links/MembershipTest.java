@@ -11,6 +11,7 @@ import static org.larkspur.cli.links.Simulation.SECOND;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
+import org.larkspur.protocol.codec.Messages;
 import org.larkspur.site.policy.SitePolicy;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
@@ -128,6 +130,18 @@ class MembershipTest {
         assertThat(opened("listed-again").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
         leadWith(5, withoutLender2);
         assertWaits("unlisted-again");
+    }
+
+    @Test
+    void aSiteThatIsListedAgainIsNeededUnderALeaderThatWasDownMeanwhile() throws Exception {
+        leadWith(2, all);
+        world.started().advance(3);
+        world.remove(world.lender2);
+        world.admit(all);
+
+        leadWith(3, withoutLender2);
+
+        assertWaits("job");
     }
 
     @ParameterizedTest
@@ -225,9 +239,14 @@ class MembershipTest {
         };
         leadAnew(2);
 
+        // The publisher's thread may not have run yet, so its waiting alone would prove nothing.
+        List<Wire.ToSite> told = new ArrayList<>();
+        world.spoil = link ->
+                link.toSite.forEach(bytes -> told.add(Messages.parse(Wire.ToSite.getDefaultInstance(), bytes)));
         Future<?> publishing = proposing(world.lender1);
         world.advance(20);
 
+        assertThat(told).isNotEmpty().allMatch(message -> message.getBeat().getRecordedProposal() == 0);
         assertThat(publishing.cancel(true)).as("it was still waiting").isTrue();
         world.restart(world.lender1);
         assertThat(world.lender1.store.current().tables()).doesNotContainKey(ADDED);

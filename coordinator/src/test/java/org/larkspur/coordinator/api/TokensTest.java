@@ -2,6 +2,7 @@ package org.larkspur.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -124,12 +125,16 @@ class TokensTest {
 
     @Test
     void aWaitThatOutlastsItsTokenGetsNoAnswer() throws Exception {
-        Analyst ada = cluster.leader().ada();
+        Coordinators.Node node = cluster.leader();
+        Analyst ada = node.ada();
         String job = ada.submit("{'script': 'hold'}");
+        long admitted = node.api.requests();
         CompletableFuture<Analyst.Reply> waiting =
-                CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=4"));
-        Thread.sleep(500);
+                CompletableFuture.supplyAsync(() -> ada.get("/v1/jobs/" + job + "?wait=60"));
+        await().until(() -> node.api.requests() > admitted);
         cluster.admit("eve");
+        await().until(() -> ada.get("/v1/jobs").status() == 401);
+        cluster.engine.release.countDown();
 
         assertThat(waiting.get().status()).isEqualTo(401);
     }

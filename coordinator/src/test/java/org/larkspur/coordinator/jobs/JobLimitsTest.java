@@ -113,6 +113,7 @@ class JobLimitsTest {
         try (Coordinators cluster = start(new JobLimits(1, 1, 99, 99, 9, DAY))) {
             Analyst ada = cluster.leader().ada();
             ada.submit(HOLD);
+            await().until(() -> cluster.engine.started.size() == 1);
             String local = ada.submit(HOLD);
             List<String> queued = Stream.generate(() -> ada.submit("{'script': 'hold', 'args': {'remote': 1}}"))
                     .limit(20)

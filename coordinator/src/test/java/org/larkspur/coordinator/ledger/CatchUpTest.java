@@ -47,7 +47,10 @@ public class CatchUpTest {
             cutTheLog(cluster, successor);
             String done = successor.ada().complete(1, 10);
 
+            // An append that is still on its way would remove those entries before any snapshot came.
+            deposed.stop();
             deposed.cut(false);
+            deposed.start();
             awaitServed(deposed, done);
             assertThat(deposed.ledger.replica().machine().loaded().getIndex())
                     .as("the snapshot that it was sent")

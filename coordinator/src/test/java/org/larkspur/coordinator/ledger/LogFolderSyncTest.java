@@ -10,6 +10,8 @@ import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.coordinator.Coordinators;
+import org.larkspur.testing.Syncs;
 
 class LogFolderSyncTest {
     @Test
@@ -31,6 +33,17 @@ class LogFolderSyncTest {
         assertThat(synced)
                 .as("once another term has replaced a segment under its name")
                 .hasSize(3);
+    }
+
+    @Test
+    void aRunningLedgerSyncsItsLogsFolderWhenItBeginsASegment(@TempDir Path folder) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Coordinators.Node node = cluster.leader();
+            node.ada().complete(1, 1);
+
+            assertThat(Syncs.during(() -> CatchUpTest.cutTheLog(cluster, node)))
+                    .contains(LedgerFolder.in(node.stateDir).log());
+        }
     }
 
     private static Position at(long term, long index) {

@@ -18,7 +18,7 @@ class SkeletonTest {
             Cellwise.tabulate(300, 120, (step, col) -> Math.sin(col) * Math.expm1(-step / (3.0 + col)));
 
     @ParameterizedTest
-    @CsvSource({"1e-5, 12", "1e-12, 23", "2e-15, 26", "0, 120"})
+    @CsvSource({"1e-5, 12", "1e-6, 13", "1e-12, 23", "1e-13, 25", "2e-15, 26", "0, 120"})
     void givesEveryPointFromFewOrthonormalDirections(double tolerance, int mostRank) {
         Skeleton skeleton = Skeleton.of(PATH, 0, 0, tolerance);
         int rank = skeleton.basis().cols();
