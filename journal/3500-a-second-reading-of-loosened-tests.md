@@ -1,6 +1,6 @@
 # A second reading of loosened and replaced tests
 
-A model that wrote none of these changes read them. The verdicts are from reading, unless they give a measurement or a planted bug.
+A model that wrote none of these changes read them at `de0aa791`. The verdicts are from reading, unless they give a measurement or a planted bug.
 
 ## Old bugs whose first cases no longer run
 
@@ -19,10 +19,10 @@ Each bug was planted again, once. Two had no test that could fail.
 
 | | What | Verdict |
 |---|---|---|
-| 1 | H12's test is not run | **Still weaker.** It is a known issue, and run only by hand |
+| 1 | H12's test is not run | **Still weaker** at that commit. [2806](2806-H12-short-jobs-in-an-outage.md) came later, and was not read |
 | 2 | R7: any of 200 orders may agree | Weaker than one reference, but each order is a centralized run, which is all that is promised. What remains of R7 is a known issue |
 | 3 | `textbook` accepts either of two references | **Still weaker.** The judge is unchanged. K13 has a marked test for the gap |
-| 4 | H1's few retries | **Still weaker.** It is a known issue again, with no test |
+| 4 | H1's few retries | **Still weaker** at that commit. The later work in [2750](2750-H1-a-job-that-crashes-its-leaders.md) was not read |
 | 5 | `SharedScanTest`'s counting clock | As strict for the two faults that the old form told from its false alarms. `SharingPolicyTest` asserts separate lanes, and their shares to 0.003, which are the other two. **Nothing tests the uncapped charge for a pause** |
 | 6 | `StoppingTest` | Restored: it waits for its callers |
 | 7 | `MigrationTest` ignores `UncheckedIOException` | As strict. The database is closed while a snapshot replaces it. The API turns that exception into 307, or 503 with `Retry-After`, and never 404. The test still needs four seconds without the job, and then its result on all three |
@@ -55,7 +55,6 @@ Each bug was planted again, once. Two had no test that could fail.
 
 | Test | What a slow machine could do | Now |
 |---|---|---|
-| `TokensTest` | A sleep of 0.5 s had to fall within a wait of 4 s. Too early, it proved nothing, and too late it failed | It waits for the request's admission, revokes, and only then ends the job |
 | `test_erasure.py` | The files had 5 s to go | It waits for them, and first shows that it can find the text |
 | `JobLimitsTest` | It counted a start that it had not awaited | It awaits it |
 | `LeadReviewTest` | The API serves just before the ledger calls itself the leader | It awaits that too |

@@ -737,6 +737,7 @@ One entry for each bug, under its id.
 | [2152](2152-A2-a-cap-in-a-later-loop.md) | A2: a later or outer loop capped a result that had few digits |
 | [2153](2153-R10-a-zero-across-sites-hid-a-balance.md) | R10: a zero across sites hid a balance that had rounded |
 | [2154](2154-R7-ties-under-the-narrowed-rule.md) | R7: ties were held only to NumPy in any order of the rows |
+| [2155](2155-a-masked-sums-pivot-was-sized-too-small.md) | A masked sum's pivot was sized too small |
 | [2156](2156-the-fuzzer-on-aged-books.md) | The fuzzer on aged books |
 | [2201](2201-C1-gaps-are-filled-with-the-maximum.md) | C1: Gaps were filled with a column's largest value |
 | [2202](2202-C2-a-ratios-bins-count-other-rows.md) | C2: The bins of a ratio counted other rows than they held |
@@ -862,4 +863,50 @@ One entry for each bug, under its id.
 | [2802](2802-a-check-too-heavy-to-send-ended-the-job.md) | A check that was too heavy to send ended the job |
 | [2803](2803-what-the-fixes-cost-the-burst.md) | What the fixes cost the burst |
 | [2804](2804-a-site-that-hung-up-was-taken-for-a-stranger.md) | A site that hung up was taken for a stranger |
+| [3000](3000-X7-two-columns-bins-keep-apart.md) | X7: the bins of two columns differed by one borrower |
+| [3001](3001-X8-a-counts-exception-in-a-bin.md) | X8: a count gave its one exception in a bin |
+| [3002](3002-X4-masked-cells-in-every-part.md) | X4: a masked cell was counted only in all, and in the last batch |
+| [3003](3003-X12-a-multiple-but-for-one-row.md) | X12: a column that follows from others in all rows but one |
+| [3004](3004-X13-a-column-and-its-logarithm.md) | X13: the histograms of a column and its logarithm count the rows between their edges |
+| [3005](3005-K1-a-levels-one-loss-and-a-clips-one-row.md) | K1, K33: a level's one loss, a clip's one row, and what exact answers still tell |
+| [3006](3006-X2-an-edited-default-policy.md) | X2: an old default policy kept any script if another line had been edited |
 | [2805](2805-T27-a-crowd-of-callers-closed-the-port.md) | T27: A crowd of callers closed the API's port |
+| [3300](3300-T12-a-full-heap-failed-the-job-that-met-it.md) | T12: A full heap failed whichever job met it |
+| [3301](3301-T28-a-request-id-returned-a-looser-job.md) | T28: A request id returned a job with a looser tolerance |
+| [3302](3302-T29-a-full-queue-of-tables-was-too-large.md) | T29: A table was too large because 4,096 others waited |
+| [3303](3303-T30-waiting-publications-blocked-health.md) | T30: Four waiting publications blocked a site's health check |
+| [3304](3304-T31-slow-scripts-held-up-the-survey.md) | T31: Slow scripts held up the handling of an outage |
+| [3305](3305-K38-K44-K48-H26-leads-that-were-checked.md) | K38, K44, K48 and H26: leads that were checked, and changed no code |
+| [3100](3100-I5-an-average-among-names.md) | I5: a line `Average` among names became a loan |
+| [3101](3101-I4-I7-K2-K16-what-no-file-shows.md) | I4, I7, K2 and K16: four misreads that no file shows |
+| [3102](3102-K35-a-revocation-came-late-or-was-undone.md) | K35: a revocation came late, missed renewals, or was undone |
+| [3103](3103-K35-tokens-and-names.md) | K35: tokens lasted for ever, requests outlived them, and a provider could take their names |
+| [3104](3104-K32-a-near-copy-under-another-name.md) | K32: a near copy of a dataset under another name gave a borrower away |
+| [3105](3105-K37-what-an-erasure-leaves.md) | K37: a cancelled job ran on an old version, and an erasure leaves a key |
+| [3106](3106-K31-rows-are-not-people.md) | K31: the rules count rows, and not people |
+| [3107](3107-K36-what-operators-and-disks-show.md) | K36: what operators, backups and health pages show |
+| [3108](3108-K29-K30-K34-parties-that-lie.md) | K29, K30 and K34: a coordinator or a member that lies |
+| [3109](3109-I17-sound-months-with-durations-were-refused.md) | I17: sound months with a column of durations were refused |
+| [3110](3110-I18-sparks-intervals-were-microseconds.md) | I18: Spark's intervals were served in microseconds |
+| [3405](3405-G22-doctor-passed-a-refused-ledger.md) | G22: `doctor` passed a coordinator whose ledger was refused |
+| [3406](3406-G23-a-damaged-record-of-ranges-was-not-named.md) | G23: a partner's damaged record of ranges was believed, or not named |
+| [3306](3306-T32-an-old-mark-disk-ended-all-repeats.md) | T32: After an old or empty mark disk, no job on a kept version could be repeated |
+| [3307](3307-T33-a-repeat-waited-for-a-site-that-it-did-not-need.md) | T33: A queued repeat waited for a site that it did not need |
+| [3400](3400-G4-a-witness-that-is-down.md) | G4: an old ledger passed while the sites that knew better were down |
+| [3401](3401-G19-consent-was-spent-without-a-loss.md) | G19: after `accept-loss`, a job completed without a lender |
+| [3402](3402-G20-an-old-backup-stopped-sound-sites.md) | G20: restoring a backup of 0.2.0 stopped sound sites |
+| [3403](3403-G21-the-wrong-ledger-had-the-later-term.md) | G21: an empty or abandoned ledger displaced the real one |
+| [3404](3404-the-checker-restores-and-changes-sites.md) | The promise checker restores a backup and changes the list of sites |
+| [3200](3200-K4-a-score-of-few-values.md) | K4: a score of few values repeats its terms too |
+| [3201](3201-K11-windows-in-carried-recipes.md) | K11: windows in carried recipes, and a margin that more runs removed |
+| [3202](3202-A2-the-last-turn-of-an-outer-loop.md) | A2: nothing corrects an outer loop's last turn |
+| [3203](3203-R7-chaos-before-a-later-loop.md) | R7: a later loop hid the chaos of an earlier one |
+| [3204](3204-K20-numbers-that-were-taken-for-codes.md) | K20: numbers that were taken for codes |
+| [3205](3205-K19-how-near-a-dependence-must-be.md) | K19: how near a dependence must be to count as exact |
+| [3206](3206-E9-a-probits-tail-was-a-filter.md) | E9: a probit's tail was taken for a filter |
+| [3207](3207-C18-C19-cells-of-other-types.md) | C18, C19: the client misread durations, decimals and bytes |
+| [3208](3208-R10-K22-K49-what-stays-open.md) | R10, K22, K49: what stays open, and why |
+| [2806](2806-H12-short-jobs-in-an-outage.md) | H12: Short jobs outlasted another site's outage |
+| [2807](2807-weakened-promises-and-pages-that-disagreed.md) | Weakened promises, and pages that disagreed |
+| [2808](2808-a-third-record-against-the-promises.md) | A third record against the promises |
+| [3500](3500-a-second-reading-of-loosened-tests.md) | A second reading of loosened and replaced tests |

@@ -41,11 +41,12 @@ import org.larkspur.coordinator.ledger.Succession;
 import org.larkspur.coordinator.ledger.migration.InheritedJobs;
 import org.larkspur.coordinator.ledger.migration.Migration;
 import org.larkspur.coordinator.warmup.CoordinatorWarmUp;
+import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.WarmUp;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
+import org.larkspur.protocol.identity.Revocations;
 import org.larkspur.protocol.identity.Role;
-import org.larkspur.protocol.identity.Trust;
 import org.larkspur.protocol.link.LinkServer;
 import org.larkspur.protocol.link.PortWait;
 import org.larkspur.protocol.link.Scheduler;
@@ -61,7 +62,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final StopDeadline stopDeadline;
     private Ledger ledger;
-    private Trust trust;
+    private Revocations revocations;
     /** From this node's start. A wall clock that jumps must not end it, or one jump everywhere would stop all three. */
     private Duration certifiedFor;
 
@@ -104,7 +105,11 @@ public final class CoordinatorNode implements AutoCloseable {
         long began = nanos.getAsLong();
         while (ledger.status().role() != ReplicaStatus.Role.STOPPED) {
             Thread.sleep(WATCH_PERIOD);
-            if (settings.reread() || settings.trustsOtherThan(trust)) {
+            if (settings.reread()) {
+                return;
+            }
+            if (revocations.haveGrown()) {
+                LOG.info("a certificate has been revoked, so the coordinator starts again");
                 return;
             }
             // Its open links would keep it the leader, though no analyst can reach it. No peer accepts a new one.
@@ -152,12 +157,12 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private void assemble(CoordinatorConfig config) throws IOException {
-        Credentials credentials = Credentials.load(config.ca(), config.certificate(), config.privateKey());
+        revocations = new Revocations(config.ca(), config.markDir());
+        Credentials credentials = Credentials.load(revocations.trust(), config.certificate(), config.privateKey());
         if (!credentials.identity().equals(new Identity(config.name(), Role.COORDINATOR))) {
             throw new IOException(
                     config.certificate() + " is not the certificate of a coordinator named " + config.name());
         }
-        trust = credentials.trust();
         certifiedFor = Duration.between(Instant.now(), credentials.validUntil());
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Metrics.addRegistry(meters);
@@ -173,7 +178,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Hub hub = own(new Hub(config.siteIds(), register, Scheduler.system(), config.wanBytesPerSecond()));
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
-        Jobs jobs = own(new Jobs(ledger, new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        Jobs jobs = own(new Jobs(ledger, config.markDir(), new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        FatalErrors.beforeExit(jobs::dying);
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new LeadershipListener(ledger, register, retention, membership, hub, jobs));
         parts.push(ledger);
@@ -189,7 +195,11 @@ public final class CoordinatorNode implements AutoCloseable {
                         membership::remove),
                 meters));
         own(new LeadReview(
-                ledger, Set.copyOf(config.sites()), () -> candidacy(hub, api, credentials), System::nanoTime));
+                ledger,
+                Set.copyOf(config.sites()),
+                () -> candidacy(hub, api, credentials),
+                hub::sitesOfAttempts,
+                System::nanoTime));
         measure(meters, ledger, jobs, hub);
         if (WarmUp.isWanted()) {
             own(new CoordinatorWarmUp(

@@ -134,6 +134,19 @@ public final class Coordinators implements AutoCloseable {
                         .toList());
     }
 
+    public void letTheLenderPublish() {
+        lenderHealth = new SiteHealth(
+                LENDER,
+                true,
+                Duration.ZERO,
+                Optional.of(new DataVersion("v2")),
+                SiteRates.ASSUMED,
+                0,
+                0,
+                0,
+                Optional.empty());
+    }
+
     public void forgetTheLender() {
         lenderHealth = new SiteHealth(
                 LENDER, false, Duration.ZERO, Optional.empty(), SiteRates.ASSUMED, 0, 0, 0, Optional.empty());
@@ -212,7 +225,7 @@ public final class Coordinators implements AutoCloseable {
             Migration.run(config);
             ledger = new Ledger(config);
             inherited = new InheritedJobs(config, ledger.imports());
-            jobs = new Jobs(ledger, engine, limits, _ -> Optional.empty());
+            jobs = new Jobs(ledger, markDir, engine, limits, _ -> Optional.empty());
             Map<String, URI> apis = nodes.stream().collect(Collectors.toMap(node -> node.name, Node::uri));
             api = new ApiServer(
                     new ApiConfig(

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.AxisNames;
@@ -47,6 +48,9 @@ import org.larkspur.planner.cost.Estimate;
 public final class ScriptedEngine implements Engine {
     public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
 
+    /** It holds every dataset, and is never missing. */
+    public static final SiteId NEARBY = new SiteId("nearby");
+
     public final AtomicInteger planned = new AtomicInteger();
     public final List<AttemptId> started = new CopyOnWriteArrayList<>();
     public final List<AttemptId> interrupted = new CopyOnWriteArrayList<>();
@@ -78,7 +82,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard")
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard", "loop")
                         .contains(submission.script())
                 && !submission.script().startsWith("#")) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
@@ -110,11 +114,24 @@ public final class ScriptedEngine implements Engine {
         switch (submission.script()) {
             case "stop" -> throw new LarkspurException(ErrorCode.TOO_FEW_ROWS, "too few", "Widen it.", 3);
             case "crash" -> throw new AssertionError("a secret");
-            case "gorge" -> throw new OutOfMemoryError("Java heap space");
+            case "gorge" -> {
+                if (!submission.args().containsKey("times") || attempt.number() <= argument(submission, "times")) {
+                    throw new OutOfMemoryError("Java heap space");
+                }
+            }
             case "relapse" -> relapse(attempt);
             case "hoard" -> {
                 claimHalfOfTheHeap(attempt);
                 hold(attempt);
+            }
+            case "loop" -> {
+                while (!release.await(10, TimeUnit.MILLISECONDS)) {
+                    if (submission.args().containsKey("large")) {
+                        claimHalfOfTheHeap(attempt);
+                    } else {
+                        MemoryAccount.current().hold(attempt, 1);
+                    }
+                }
             }
             case "hold", "persist" -> hold(attempt);
             default -> {}
@@ -145,7 +162,7 @@ public final class ScriptedEngine implements Engine {
 
     @Override
     public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
-        return datasets.isEmpty() ? Availability.AVAILABLE : remote;
+        return datasets.isEmpty() || named.equals(Set.of(NEARBY)) ? Availability.AVAILABLE : remote;
     }
 
     @Override

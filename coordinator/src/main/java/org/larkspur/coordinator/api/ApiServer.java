@@ -20,6 +20,7 @@ import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.jobs.Overloaded;
 import org.larkspur.coordinator.jobs.RequestIdReused;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.MayLackJobs;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,9 @@ public final class ApiServer implements AutoCloseable {
         this.ledger = ledger;
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
-        IdTokens idTokens = new IdTokens(config.signIn(), new SubjectBindings(ledger, jobs::confirmLead));
+        IdTokens idTokens = new IdTokens(
+                config.signIn(),
+                new SubjectBindings(ledger, jobs::confirmLead, new TokenRegistry(config.tokensFile())));
         authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
@@ -58,7 +61,7 @@ public final class ApiServer implements AutoCloseable {
                     authenticator,
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
-            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs)::repeat));
+            settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs, sites)::repeat));
             route(settings.routes, authenticator, new OperatorRoutes(jobs, sites));
             settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());
@@ -172,6 +175,7 @@ public final class ApiServer implements AutoCloseable {
             case LarkspurException refusal -> Rejection.of(refusal);
             case Overloaded overloaded -> Rejection.of(overloaded);
             case RequestIdReused reused -> Rejection.requestIdReused(reused.getMessage());
+            case MayLackJobs doubt -> Rejection.unavailable(doubt.getMessage());
             case NotLeading _, InterruptedException _ ->
                 Rejection.unavailable(ledger.whyItAwaitsSites().orElse("no leader is known just now"));
             case HttpResponseException unrouted when unrouted.getStatus() == 404 -> Rejection.notFound("path");

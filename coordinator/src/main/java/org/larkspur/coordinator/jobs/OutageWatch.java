@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
@@ -25,24 +27,32 @@ import org.slf4j.LoggerFactory;
 final class OutageWatch {
     private static final Logger LOG = LoggerFactory.getLogger(OutageWatch.class);
 
+    /** A script that computes a name must be rehearsed. Thousands of them must not hold up the jobs whose needs are known. */
+    private static final Duration MOST_TIME_FOR_SCRIPTS = Duration.ofSeconds(2);
+
+    private final LongSupplier nanos;
     private final JobDocuments documents;
     private final Engine engine;
     private final Map<JobId, Need> needs = new HashMap<>();
 
+    /** The datasets of a job's attempt, which may be more than its script was expected to read, and the sites that it has pinned, if any. */
+    record Known(Set<DatasetName> datasets, Set<SiteId> pinned) {}
+
     private record Need(Set<SiteId> named, Set<DatasetName> datasets, boolean isRepeat) {
-        Need reading(Set<DatasetName> others) {
-            return new Need(named, others, isRepeat);
+        Need given(Known known) {
+            return new Need(known.pinned.isEmpty() ? named : known.pinned, known.datasets, isRepeat);
         }
     }
 
-    OutageWatch(JobDocuments documents, Engine engine) {
+    OutageWatch(JobDocuments documents, Engine engine, LongSupplier nanos) {
+        this.nanos = nanos;
         this.documents = documents;
         this.engine = engine;
     }
 
-    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held.
-     * @param known the datasets of a job's attempt, which may be more than its script was expected to read */
-    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Set<DatasetName>>> known) {
+    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held. It may leave some jobs for the next call.
+     */
+    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Known>> known) {
         Map<JobId, Availability> found = new HashMap<>();
         if (jobs.isEmpty() || !engine.hasOutage()) {
             needs.clear();
@@ -50,24 +60,37 @@ final class OutageWatch {
         }
         needs.keySet().retainAll(jobs);
         Map<Need, Availability> asked = new HashMap<>();
+        long began = nanos.getAsLong();
         for (JobId job : jobs) {
             if (Thread.currentThread().isInterrupted()) {
                 break;
             }
             try {
                 if (!needs.containsKey(job)) {
-                    Submission submission = documents.request(job).submission();
-                    needs.put(
-                            job,
-                            new Need(submission.sites(), engine.datasets(submission), submission.repeats() != null));
+                    if (nanos.getAsLong() - began >= MOST_TIME_FOR_SCRIPTS.toNanos()) {
+                        continue;
+                    }
+                    needs.put(job, needOf(documents.request(job).submission()));
                 }
-                Need now = known.apply(job).map(needs.get(job)::reading).orElse(needs.get(job));
+                Need now = known.apply(job).map(needs.get(job)::given).orElse(needs.get(job));
                 found.put(job, asked.computeIfAbsent(now, need -> engine.availability(need.named, need.datasets)));
             } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }
         }
         return found;
+    }
+
+    /** A repeat has its first run's sites, whoever holds its datasets by now. */
+    private Need needOf(Submission job) {
+        Set<DatasetName> datasets = job.repeatedDatasets().orElseGet(() -> engine.datasets(job));
+        return job.repeats() == null
+                ? new Need(job.sites(), datasets, false)
+                : new Need(sitesOf(job.repeats().versions()), datasets, true);
+    }
+
+    static Set<SiteId> sitesOf(Map<String, String> versions) {
+        return versions.keySet().stream().map(SiteId::new).collect(Collectors.toSet());
     }
 
     /** Of surveyed jobs that have pinned nothing, those that would fail at once, by their errors. A repeat has its first run's sites. */
