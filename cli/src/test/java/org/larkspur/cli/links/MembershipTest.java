@@ -288,8 +288,8 @@ class MembershipTest {
 
         // The publisher's thread may not have run yet, so its waiting alone would prove nothing.
         List<Wire.ToSite> told = new ArrayList<>();
-        world.spoil = link ->
-                link.toSite.forEach(bytes -> told.add(Messages.parse(Wire.ToSite.getDefaultInstance(), bytes)));
+        world.spoil =
+                link -> link.toSite.forEach(bytes -> told.add(Messages.parse(Wire.ToSite.getDefaultInstance(), bytes)));
         Future<?> publishing = proposing(world.lender1);
         world.advance(20);
 
