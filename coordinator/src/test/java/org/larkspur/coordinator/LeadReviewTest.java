@@ -1,5 +1,6 @@
 package org.larkspur.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
