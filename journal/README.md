@@ -909,3 +909,4 @@ One entry for each bug, under its id.
 | [2806](2806-H12-short-jobs-in-an-outage.md) | H12: Short jobs outlasted another site's outage |
 | [2807](2807-weakened-promises-and-pages-that-disagreed.md) | Weakened promises, and pages that disagreed |
 | [2808](2808-a-third-record-against-the-promises.md) | A third record against the promises |
+| [3500](3500-a-second-reading-of-loosened-tests.md) | A second reading of loosened and replaced tests |

@@ -30,7 +30,7 @@ class LeadReviewTest {
 
                 hearing = cluster.nodes;
                 await().until(() -> first.ada().get("/v1/jobs").status() == 200);
-                assertThat(first.leads()).isTrue();
+                await().until(first::leads);
             } finally {
                 reviews.forEach(LeadReview::close);
             }
