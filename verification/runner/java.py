@@ -21,6 +21,7 @@ PINNED_CORES = {
     "java/coordinator/api": 3,
     "java/coordinator/jobs": 3,
     "java/coordinator/ledger": 3,
+    "java/coordinator/top": 2,
     "java/protocol/link": 2,
     "java/site/scan": 3,
     "java/site/top": 3,
