@@ -114,9 +114,10 @@ def test_a_tie_that_is_not_followed_gets_an_answer_of_numpys(session, name):
             assert_numpy_agrees(outcome, script, true_tie="tie = 0 *" in script)
 
 
-def test_chaos_that_is_used_between_two_loops_is_refused(session):
-    script = f"""{OPENING}z = 0.3 + mean(w) / 10; for (i in 1:200) z = 3.99 * z * (1 - z)
-        out = 0.99749 - z; for (i in 1:60) out = tanh(3 * out)
+@pytest.mark.parametrize("use", [" }\nout = 0.99749 - z", "; out = 0.99749 - z }"], ids=["after its loop", "within its loop"])
+def test_chaos_that_is_used_between_two_loops_is_refused(session, use):
+    script = f"""{OPENING}z = 0.3 + mean(w) / 10; for (i in 1:200) {{ z = 3.99 * z * (1 - z){use}
+        for (i in 1:60) out = tanh(3 * out)
         write(as.matrix(out), "out1")"""
     assert Cluster(session.folder).run(script, {}).code == "NUMERICALLY_UNSTABLE"
 
@@ -125,11 +126,9 @@ def test_chaos_that_is_used_between_two_loops_is_refused(session):
     "script",
     [
         "out = 1 + 1000 * (sum(matrix(0.1, rows=100000, cols=1)) / 10000 - 1) + 0 * gap",
-        """z = 0.3 + mean(w) / 10; for (i in 1:200) { z = 3.99 * z * (1 - z); out = 0.99749 - z }
-        for (i in 1:60) out = tanh(3 * out)""",
         "out = rbind(as.matrix(1), as.matrix(gap))",
     ],
-    ids=["a long sum of equal terms", "a result that chaos nearly always picks", "a small cell that is only rounding"],
+    ids=["a long sum of equal terms", "a small cell that is only rounding"],
 )
 def test_what_a_few_engines_give_otherwise_gets_an_answer_of_numpys(session, script):
     script = f'{OPENING}{script}\nwrite(as.matrix(out), "out1")'
