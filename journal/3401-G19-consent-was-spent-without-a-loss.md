@@ -6,4 +6,6 @@
 
 **Fix.** Consent while any site is silent is a loss. **Cost:** a needless `accept-loss` then holds up jobs on all sites until each has connected.
 
-**Test.** `OldLedgerTest.consentWhileASiteIsSilentCountsAsALossHoweverLongTheLedgerHasWaited`.
+An independent model-run test of this fix found that every start deleted the file, so a restart before a leader served brought the wrong answer back. It now stays until the ledger shows the loss.
+
+**Tests.** `OldLedgerTest.consentOutlastsARestartAndOutranksTheLedgerThatWasGivenUp`, `OldLedgerTest.consentWhileASiteIsSilentCountsAsALossHoweverLongTheLedgerHasWaited`.

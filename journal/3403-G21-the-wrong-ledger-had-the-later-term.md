@@ -10,6 +10,8 @@
 **Fix.** A coordinator with an empty log does not stand for election until the sites have had 6 s to connect, nor if one has served another ledger. Meanwhile it votes for no log that has entries, since the first disk to be mounted may be the one that lagged.
 With `accept-loss`, and in a restore, Raft's term starts at the time in microseconds. Milliseconds would not do: `go-on-without` skips a million terms, which would be 17 minutes.
 
+An independent model-run test of this fix found that disks which were put back with `accept-loss` kept their low term. Consent now raises it whatever the log holds, but only before an election.
+
 **Cost.** The first election of a new consortium of three comes up to 6 s later, and an election's timeout.
 
 **What stays.** If no site connects in those 6 s, the empty ledger elects a leader as before, in a low term that later consent does not raise. Waiting for every site would close that, but a new consortium would then have no leader until all had connected.

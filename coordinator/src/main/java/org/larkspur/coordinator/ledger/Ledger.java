@@ -40,6 +40,7 @@ public final class Ledger implements Closeable {
     private Thread watcher;
     private long startedAt;
     private boolean isCurrent;
+    private boolean beginsNewHistory;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
     private volatile Supplier<Map<SiteId, Optional<SiteReport>>> reports = Map::of;
@@ -279,7 +280,7 @@ public final class Ledger implements Closeable {
             try {
                 Thread.sleep(WATCH_PERIOD);
                 replica.checkRecoveryGuard();
-                judgeEmptyLog();
+                prepareFirstElection();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
                 } else if (followsALeaderThatServes()) {
@@ -297,17 +298,20 @@ public final class Ledger implements Closeable {
         }
     }
 
-    /** Each election writes an entry of a later term, by which a log that was begun by mistake would outrank the real one. */
-    private void judgeEmptyLog() throws IOException {
+    /** Logs rank by term. So one that is empty by mistake must gain none, and one that goes on by consent must pass all others. */
+    private void prepareFirstElection() throws IOException {
         RecoveryGuard guard = replica.recoveryGuard();
-        if (config.isAlone() || !guard.holdsBack() || !replica.hasCaughtUp()) {
+        if (config.isAlone() || beginsNewHistory || !replica.hasCaughtUp()) {
             return;
         }
-        witnesses.waitOnlyBrieflyFrom(startedAt);
-        if (witnesses.hasConsent()) {
+        if (witnesses.hasConsent() && replica.info().getLeaderId() == null) {
+            beginsNewHistory = true;
             guard.beginLogFrom(StartupCheck.termOfANewHistory());
-        } else if (witnesses.mayElect(reports.get(), System.nanoTime())) {
-            guard.beginLogFrom(0);
+        } else if (guard.holdsBack()) {
+            witnesses.waitOnlyBrieflyFrom(startedAt);
+            if (witnesses.mayElect(reports.get(), System.nanoTime())) {
+                guard.beginLogFrom(0);
+            }
         }
     }
 

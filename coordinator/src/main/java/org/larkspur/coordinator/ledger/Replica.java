@@ -91,7 +91,10 @@ final class Replica implements Closeable {
                 startAmongPeers();
             }
             // Only now that the mark has moved, or a crash would have the operator asked again.
-            Files.deleteIfExists(config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS));
+            // A consent that the ledger does not show yet stays until a leader serves.
+            if (config.isAlone() && LastBeginning.in(machine.table()).lossMillis() > 0) {
+                Files.deleteIfExists(config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS));
+            }
 
             own(new PeriodicTask("ledger-scrub", Scrubber.BEFORE_A_ROUND, scrubber::scrubAndRest));
             cutter = new LogCutter(machine, spare, raft, config, rpc().needs()::firstEntry);

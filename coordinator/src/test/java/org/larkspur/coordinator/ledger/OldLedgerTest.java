@@ -174,6 +174,28 @@ class OldLedgerTest {
     }
 
     @Test
+    void consentOutlastsARestartAndOutranksTheLedgerThatWasGivenUp() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            cluster.leader().ada().complete(1, 1);
+            completeAJobAndPutBack(cluster);
+            long beyondAllEarlier = StartupCheck.termOfANewHistory();
+            cluster.reports = Map.of(SOUTH, Optional.empty());
+            for (Node node : cluster.nodes) {
+                Path consent = Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+                node.start();
+                node.stop();
+                assertThat(consent).exists();
+            }
+            startAll(cluster);
+
+            Ledger leading = cluster.leader().ledger;
+
+            assertThat(leading.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
+            assertThat(leading.replica().info().getCurrentTerm()).isGreaterThan(beyondAllEarlier);
+        }
+    }
+
+    @Test
     void consentWhileASiteIsSilentCountsAsALossHoweverLongTheLedgerHasWaited() throws IOException {
         Files.createFile(folder.resolve(LedgerConfig.ACCEPT_LOSS));
         SiteWitnesses witnesses = new SiteWitnesses(folder);
