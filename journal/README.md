@@ -910,3 +910,5 @@ One entry for each bug, under its id.
 | [2807](2807-weakened-promises-and-pages-that-disagreed.md) | Weakened promises, and pages that disagreed |
 | [2808](2808-a-third-record-against-the-promises.md) | A third record against the promises |
 | [3500](3500-a-second-reading-of-loosened-tests.md) | A second reading of loosened and replaced tests |
+| [2809](2809-T34-a-revocation-during-a-publication.md) | T34: A revocation during a publication kept the site down |
+| [2810](2810-X7-a-flag-for-a-middle-band.md) | X7: A flag for a middle band |

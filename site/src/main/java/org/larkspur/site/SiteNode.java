@@ -237,6 +237,7 @@ public record SiteNode(
     /** All that must happen before the process ends: nothing more leaves, and the log is sealed. */
     void silence() {
         gateway.close();
+        store.ledger().linksHaveClosed();
         try {
             log.close();
         } catch (IOException e) {

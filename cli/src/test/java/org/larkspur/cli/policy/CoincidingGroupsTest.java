@@ -20,6 +20,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
+import org.larkspur.testing.KnownIssue;
 
 /** In each book two columns tell the same rows apart, but for one borrower. The library sums the incomes by each column. */
 class CoincidingGroupsTest {
@@ -117,6 +118,22 @@ class CoincidingGroupsTest {
             RowExpr first = loans.select(3).zip(BinaryOp.LESS_OR_EQUAL, RowExpr.ONE);
 
             assertThat(LibraryBinsTest.incomeIn(first, north)).isInstanceOf(Cells.class);
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "X7: a flag is not held against a run of a number's bins", symptom = "1 rows lie between")
+    void noTotalsDifferByTheOneBorrowerWhoseFlagMissesAMiddleBand() throws IOException {
+        SortedMap<Long, Loan> book = bookOf(Pair.EDGE_AND_FLAG, -1);
+        book.replaceAll((row, old) -> {
+            boolean flagged = (old.debt() > 200 && old.debt() <= 1200) != (row == ODD_ROW);
+            return new Loan(old.id(), old.income(), old.debt(), old.home(), old.months(), flagged ? 1 : 0);
+        });
+        try (Lender north = new Lender(root.resolve("north"), 50, "", book)) {
+            means(north, Map.of("by", "debt"));
+            means(north, Map.of("by", "bad"));
+
+            north.assertIncomesDifferByNoneOrEnough(0);
         }
     }
 

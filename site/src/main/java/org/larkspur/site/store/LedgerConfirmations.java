@@ -24,6 +24,7 @@ public final class LedgerConfirmations {
     private List<DatasetName> proposed = List.of();
     private long recordedProposal;
     private long recordedPublication;
+    private boolean linksAreClosed;
 
     /** For a store that belongs to a running site. One that is only being filled has nobody to ask. */
     public void requireWithin(Duration time) {
@@ -41,6 +42,12 @@ public final class LedgerConfirmations {
         if (ofProposal == proposal) {
             recordedProposal = ofProposal;
         }
+        notifyAll();
+    }
+
+    /** No leader can confirm anything now, so nothing waits for one. */
+    public synchronized void linksHaveClosed() {
+        linksAreClosed = true;
         notifyAll();
     }
 
@@ -64,9 +71,17 @@ public final class LedgerConfirmations {
         }
         announce();
         if (!awaitUntil(() -> recordedProposal == proposal, patience.orElseThrow())) {
+            requireLinks();
             throw new ImportException(
                     "nothing was published, since no leading coordinator has confirmed its new datasets %s, and jobs on them could have run without this site's rows. Publish the folder again once the site can reach the coordinators"
                             .formatted(datasets));
+        }
+    }
+
+    private synchronized void requireLinks() throws ImportException {
+        if (linksAreClosed) {
+            throw new ImportException(
+                    "nothing was published, since the site is stopping or restarting. Publish the folder again");
         }
     }
 
@@ -94,7 +109,7 @@ public final class LedgerConfirmations {
     private synchronized boolean awaitUntil(BooleanSupplier condition, Duration time) throws InterruptedIOException {
         long deadline = System.nanoTime() + time.toNanos();
         try {
-            while (!condition.getAsBoolean() && deadline - System.nanoTime() > 0) {
+            while (!condition.getAsBoolean() && !linksAreClosed && deadline - System.nanoTime() > 0) {
                 TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
             }
         } catch (InterruptedException _) {
