@@ -904,3 +904,4 @@ One entry for each bug, under its id.
 | [3206](3206-E9-a-probits-tail-was-a-filter.md) | E9: a probit's tail was taken for a filter |
 | [3207](3207-C18-C19-cells-of-other-types.md) | C18, C19: the client misread durations, decimals and bytes |
 | [3208](3208-R10-K22-K49-what-stays-open.md) | R10, K22, K49: what stays open, and why |
+| [3209](3209-C20-an-edge-whose-logarithm-is-zero.md) | C20: an edge whose logarithm is zero was left to rounding |
