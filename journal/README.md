@@ -912,3 +912,4 @@ One entry for each bug, under its id.
 | [3500](3500-a-second-reading-of-loosened-tests.md) | A second reading of loosened and replaced tests |
 | [2809](2809-T34-a-revocation-during-a-publication.md) | T34: A revocation during a publication kept the site down |
 | [2810](2810-X7-a-flag-for-a-middle-band.md) | X7: A flag for a middle band |
+| [3209](3209-C20-an-edge-whose-logarithm-is-zero.md) | C20: an edge whose logarithm is zero was left to rounding |
