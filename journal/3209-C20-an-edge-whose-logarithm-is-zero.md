@@ -6,8 +6,7 @@
 
 **Cause.** `curved` moves the image of each edge by a share of itself, so an image of 0 stayed on its rows.
 
-**Fix.** A logarithm's image also moves by 1e-12.
+**What failed.** Moving every logarithm's image by a further 1e-12 mended that case. But a fit on `log(rate)` in `test_guards_refuse.py` was then refused, with a drift of 4 in `model_pairs`, so the fix was taken out.
+Why was not traced. The bug is open.
 
-**Cost.** Such a bin ends at 1e-12, and the library's version changes.
-
-**Test.** None yet. The case that showed it now completes on a cluster.
+**Test.** `test_needless_refusals.py`, marked as expected to fail.

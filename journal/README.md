@@ -913,3 +913,5 @@ One entry for each bug, under its id.
 | [2809](2809-T34-a-revocation-during-a-publication.md) | T34: A revocation during a publication kept the site down |
 | [2810](2810-X7-a-flag-for-a-middle-band.md) | X7: A flag for a middle band |
 | [3209](3209-C20-an-edge-whose-logarithm-is-zero.md) | C20: an edge whose logarithm is zero was left to rounding |
+| [2811](2811-C21-a-fit-without-a-hessian-is-refused.md) | C21: A penalized fit without a Hessian is refused |
+| [2812](2812-C22-a-quantile-without-one-lender.md) | C22: A quantile was taken from the other lenders' rows |

@@ -113,7 +113,8 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
     elif problem == "is not clipped":
         _arguments.warn(
             f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "
-            "there. Raise winsorize, widen `where`, or give limits of your own, as in "
+            "there, or an earlier column orders the rows nearly alike. "
+            "Raise winsorize, widen `where`, or give limits of your own, as in "
             f'"min(max({variable.expression}, <low>), <high>)".'
         )
 

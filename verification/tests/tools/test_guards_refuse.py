@@ -175,3 +175,11 @@ def test_a_condition_makes_no_non_event_of_a_row_without_an_outcome(client):
     assert f"notna(status) and ({bad})" in refusal.value.hint
     model.fit("loans", f"notna(status) and ({bad})", ["risk"])
     assert_matches_statsmodels(model, LOANS.assign(bad=LOANS.status == "bad"))
+
+
+def test_a_quantile_is_not_taken_from_the_other_lenders_if_one_counts_nothing(tmp_path):
+    balance = np.random.default_rng(20).lognormal(8.2, 0.8, 6000).round(2)
+    cards = pd.DataFrame({"balance": balance, "owed": np.r_[balance[:-1], 77]})
+    with cluster_of(tmp_path, {"north": cards[:3000], "south": cards[3000:]}, LIBRARY) as cluster:
+        quartile = larkspur.connect(cluster.folder).describe("loans").loc["owed", "25%"]
+    assert np.isnan(quartile) or quartile == pytest.approx(cards.owed.quantile(0.25), rel=0.1)

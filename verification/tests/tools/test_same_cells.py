@@ -13,6 +13,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.command import ROOT
 from ...harness.command import larkspur as command
+from ..known.marks import known_issue
 from .books import ANY_SCRIPT, cluster_of
 from .engines import TABLE, queried
 
@@ -120,6 +121,13 @@ def test_a_duration_is_read_in_days(client):
     for cells in *forms, np.ma.masked_where(np.isnan(days), ticks):
         assert_array_equal(model.predict({"rate": cells}), scores)
     assert_allclose(in_sql(model, "duckdb", ["400 days", "-30 hours", "0 days", None], "INTERVAL"), scores, rtol=1e-12)
+
+
+@known_issue("C23: DuckDB reads Arrow's durations from Parquet as plain ticks", symptom="ticks were scored as days")
+def test_a_durations_ticks_are_not_scored_as_days(client):
+    model = fitted(client, "rate")
+    [score] = in_sql(model, "duckdb", [pd.Timedelta(days=400).value], "BIGINT")
+    assert np.isnan(score) or score == pytest.approx(model.predict({"rate": [400]})[0]), "ticks were scored as days"
 
 
 def test_a_period_is_read_as_its_first_day(client):

@@ -5,7 +5,7 @@ package org.larkspur.site.policy;
  * the two sums give that loan's discount.
  */
 final class Proportion {
-    /** An amount of at least this size may have been rounded to cents. */
+    /** An amount of at least this size may have been rounded to cents. So may a smaller one that is in whole cents. */
     private static final double LEAST_ROUNDED = 10;
 
     /** The largest row that was in proportion, or the last row until two agree. */
@@ -45,6 +45,7 @@ final class Proportion {
     }
 
     private static double roundingOf(double value) {
-        return (Math.abs(value) >= LEAST_ROUNDED ? 0.005 : 0) + 1e-9 * Math.abs(value);
+        boolean mayBeRounded = Math.abs(value) >= LEAST_ROUNDED || Math.rint(100 * value) / 100 == value;
+        return (mayBeRounded ? 0.005 : 0) + 1e-9 * Math.abs(value);
     }
 }

@@ -328,6 +328,18 @@ class PartRuleTest {
     }
 
     @Test
+    void aFewSmallAmountsThatWereRoundedToCentsAreNoExceptions() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> {
+            row[INCOME] = key % 100 == 7 ? 101.37 + key / 10.0 : row[INCOME];
+            row[OTHER] = Math.rint(1.75 * row[INCOME]) / 100;
+        });
+        open(50, "");
+
+        assertThat(site.sum(site.column("other"))).isNotInstanceOf(Verdict.Refused.class);
+    }
+
+    @Test
     void anAmountWithFewValuesHidesNoExceptionInABin() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] = key == 1 ? 7654 : row[DEBT] < 50 ? 5000 : 10_000);
