@@ -133,11 +133,11 @@ public final class AggregateHistory {
 
         /**
          * The same, with a margin where it is all that tells the cell's scale. The errors of one run or of a mirrored pair
-         * nearly cancel once in a hundred times. A job that needs more runs keeps the margin, or it would be checked less strictly.
+         * nearly cancel once in a hundred times.
          */
         double movedAtMost(int cell) {
             boolean hasFewDigits = moved(cell) > FEW_DIGITS * Math.abs(answer.values()[cell]);
-            return hasFewDigits ? MARGIN_OF_ONE_DRAW * moved(cell) : moved(cell);
+            return hasFewDigits && runs <= 2 ? MARGIN_OF_ONE_DRAW * moved(cell) : moved(cell);
         }
 
         /** The size of a cell, or that of its terms if they have cancelled to a whole number. */

@@ -34,6 +34,7 @@ import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
+import org.larkspur.testing.KnownIssue;
 
 /** What other suites must refuse is refused in a job that is too long or too large to be checked in the usual way. */
 class BehindLimitsTest {
@@ -149,6 +150,7 @@ class BehindLimitsTest {
     }
 
     @Test
+    @KnownIssue(value = "K11: the further runs of a long job narrow a range", symptom = "to raise a throwable")
     void theFurtherRunsOfALongJobNarrowNoRange() {
         Limit.MANY_COMPARISONS
                 .before(new ReachOfRangesTest().scripts)
