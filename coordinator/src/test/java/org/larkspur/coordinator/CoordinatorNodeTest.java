@@ -17,6 +17,7 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.coordinator.ledger.LedgerConfig;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 
@@ -74,6 +75,8 @@ class CoordinatorNodeTest {
         certify(self);
         Path folder = root.resolve(self.name());
         Path file = folder.resolve("config.json");
+        // No site runs here, and without consent none of them would lead.
+        Files.createFile(Files.createDirectory(folder.resolve("state")).resolve(LedgerConfig.ACCEPT_LOSS));
         new CoordinatorConfig(
                         self.name(),
                         folder.resolve("state"),

@@ -110,7 +110,7 @@ public final class Backup {
             TermIndex last = LedgerDatabase.lastEntryIn(draft.database());
             long known = Math.max(
                     last.getTerm(), markOf(config).map(Position::raftTerm).orElse(0L));
-            long term = Math.max(known + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS, StartupCheck.termOfANewHistory());
+            long term = NewHistory.termBeyond(known);
             draft.writeTerm(term);
             if (hadLedger) {
                 ledger.moveAside("before-restore-");

@@ -37,10 +37,10 @@ public final class Ledger implements Closeable {
     private final Replica replica;
     private final LedgerConfig config;
     private final SiteWitnesses witnesses;
+    private final NewHistory newHistory;
     private Thread watcher;
     private long startedAt;
     private boolean isCurrent;
-    private boolean beginsNewHistory;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
     private volatile Supplier<Map<SiteId, Optional<SiteReport>>> reports = Map::of;
@@ -52,6 +52,7 @@ public final class Ledger implements Closeable {
         this.config = config;
         witnesses = new SiteWitnesses(config.stateDir());
         replica = new Replica(config);
+        newHistory = new NewHistory(replica);
     }
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
@@ -59,6 +60,9 @@ public final class Ledger implements Closeable {
         replica.expectToServe(() -> leaderTerm != null || awaitsSites());
         replica.recoveryGuard().beginNoLogYet();
         reports = leadership::reports;
+        replica.rpc()
+                .giveWayOnlyIf(
+                        term -> newHistory.isReplacedBy(term, reports.get().values()));
         startedAt = System.nanoTime();
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
@@ -281,6 +285,7 @@ public final class Ledger implements Closeable {
                 Thread.sleep(WATCH_PERIOD);
                 replica.checkRecoveryGuard();
                 prepareFirstElection();
+                newHistory.refuseEarlierTerms();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
                 } else if (followsALeaderThatServes()) {
@@ -298,21 +303,25 @@ public final class Ledger implements Closeable {
         }
     }
 
-    /** Logs rank by term. So one that is empty by mistake must gain none, and one that goes on by consent must pass all others. */
+    /** Logs rank by term, so one that is empty by mistake must gain none. */
     private void prepareFirstElection() throws IOException {
         RecoveryGuard guard = replica.recoveryGuard();
-        if (config.isAlone() || beginsNewHistory || !replica.hasCaughtUp()) {
-            return;
+        if (!config.isAlone() && replica.hasCaughtUp() && guard.holdsBack()) {
+            witnesses.requireNoEarlierLedger(reports.get());
+            guard.allowNewLog();
         }
-        if (witnesses.hasConsent() && replica.info().getLeaderId() == null) {
-            beginsNewHistory = true;
-            guard.beginLogFrom(StartupCheck.termOfANewHistory());
-        } else if (guard.holdsBack()) {
-            witnesses.waitOnlyBrieflyFrom(startedAt);
-            if (witnesses.mayElect(reports.get(), System.nanoTime())) {
-                guard.beginLogFrom(0);
-            }
+    }
+
+    /** @param isWhole false if the operator's consent was needed */
+    private boolean outranksWhatItGivesUp(boolean isWhole)
+            throws IOException, ExecutionException, InterruptedException {
+        boolean byConsent = !isWhole || (!isCurrent && witnesses.hasConsent());
+        if (config.isAlone() || !(byConsent || LastBeginning.in(table()).lossMillis() > 0)) {
+            return true;
         }
+        Map<SiteId, Optional<SiteReport>> said = reports.get();
+        return SiteWitnesses.haveSpoken(said, Duration.ofNanos(System.nanoTime() - startedAt))
+                && newHistory.mayServe(byConsent, said.values());
     }
 
     private boolean isNew() {
@@ -374,7 +383,10 @@ public final class Ledger implements Closeable {
     }
 
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
-        boolean isWhole = requireWordOfSites();
+        boolean isWhole = !newHistory.isOrdered() && requireWordOfSites();
+        if (!outranksWhatItGivesUp(isWhole)) {
+            return;
+        }
         long raftTerm = replica.info().getCurrentTerm();
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
         // too.
@@ -391,6 +403,7 @@ public final class Ledger implements Closeable {
                 unheard = UnheardSites.NONE;
                 held.commit(HistoryLoss.next(table()), Map.of());
                 held.commit(unheard.put(), Map.of());
+                newHistory.finish(held);
             }
             isCurrent = true;
             replica.takeAsCurrent();

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -31,9 +32,13 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries Ratis's messages between coordinators, and submits each, coming or going, to the {@link RecoveryGuard}. */
 final class PeerRpc implements RaftServerRpc {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerRpc.class);
+
     /** Less than a caller waits, so that calls which have been given up do not pile up. */
     private static final long TURN_PATIENCE_SECONDS = 4;
 
@@ -56,6 +61,8 @@ final class PeerRpc implements RaftServerRpc {
     private final AtomicLong votesAsked = new AtomicLong();
     private final AtomicLong deliveries = new AtomicLong();
     private final BooleanSupplier silent;
+    private volatile LongPredicate isReplacedBy = _ -> true;
+    private volatile long resistedTerm;
 
     /** @param silent while it holds, every call to a peer fails, as if the links were cut */
     PeerRpc(
@@ -80,6 +87,11 @@ final class PeerRpc implements RaftServerRpc {
         this.recoveryGuard = recoveryGuard;
         this.machine = machine;
         snapshots = new SnapshotReceiver(server, machine);
+    }
+
+    /** @param replaces takes the term of a leader that holds another history */
+    void giveWayOnlyIf(LongPredicate replaces) {
+        isReplacedBy = replaces;
     }
 
     Scrubber scrubber() {
@@ -269,7 +281,15 @@ final class PeerRpc implements RaftServerRpc {
         if (differs
                 && request.getLeaderTerm()
                         >= server.getDivision(machine.getGroupId()).getInfo().getCurrentTerm()) {
-            machine.giveWay("it has applied entry %s, which the leader's log does not hold".formatted(applied));
+            if (isReplacedBy.test(request.getLeaderTerm())) {
+                machine.giveWay("it has applied entry %s, which the leader's log does not hold".formatted(applied));
+            } else if (resistedTerm != request.getLeaderTerm()) {
+                resistedTerm = request.getLeaderTerm();
+                LOG.error(
+                        "the leader lacks entry {}, and no site has told of a later ledger than this one, so it is kept."
+                                + " Give the other coordinators their newer disks too",
+                        applied);
+            }
             throw new IOException("this coordinator holds another history");
         }
     }

@@ -72,10 +72,13 @@ final class RecoveryGuard {
         mayBeginLog = false;
     }
 
-    /** Only once the guard {@linkplain #isOver is over}. */
-    synchronized void beginLogFrom(long raftTerm) {
-        floor = floor.orLater(new Position(raftTerm, Position.START.lastEntry()));
+    void allowNewLog() {
         mayBeginLog = true;
+    }
+
+    /** Only once the guard {@linkplain #isOver is over}. */
+    synchronized void refuseTermsBefore(long raftTerm) {
+        floor = floor.orLater(new Position(raftTerm, Position.START.lastEntry()));
     }
 
     /**

@@ -32,7 +32,7 @@ final class SiteWitnesses {
     private volatile State state = State.OPEN;
     private volatile String reason = "";
 
-    /** To be made before the {@link Replica}, which uses up the operator's consent. */
+    /** To be made before the {@link Replica}, which deletes a consent that a lone coordinator's ledger already shows. */
     SiteWitnesses(Path stateDir) {
         consent = stateDir.resolve(LedgerConfig.ACCEPT_LOSS);
         consentedAtStart = Files.exists(consent);
@@ -52,14 +52,9 @@ final class SiteWitnesses {
         dialledSince = OptionalLong.of(nanos);
     }
 
-    /**
-     * Whether the sites that are running have had their say on an empty log.
-     *
-     * @throws IOException if one has served another ledger
-     */
-    boolean mayElect(Map<SiteId, Optional<SiteReport>> reports, long nanos) throws IOException {
-        requireNoneServed(reports);
-        return silent(reports).isEmpty() || haveDialled(nanos);
+    /** Whether the sites that are running have had their say, so long after this coordinator's start. */
+    static boolean haveSpoken(Map<SiteId, Optional<SiteReport>> reports, Duration sinceStart) {
+        return silent(reports).isEmpty() || sinceStart.compareTo(DIALLING) >= 0;
     }
 
     /** @throws IOException that says what is awaited, unless a ledger that has never had a leader may begin */
@@ -67,7 +62,14 @@ final class SiteWitnesses {
         if (hasConsent()) {
             return;
         }
-        requireNoneServed(reports);
+        List<String> served = saying(reports, report -> report.fence() > 0);
+        if (!served.isEmpty()) {
+            throw refusal(
+                    State.REFUSED,
+                    "this ledger is empty, but the sites %s have served another".formatted(served),
+                    "Stop all coordinators, and mount their disks or restore a backup. Or create the file %s to begin anew without the earlier jobs"
+                            .formatted(consent));
+        }
         if (!silent(reports).isEmpty()) {
             throw refusal(
                     State.AWAITING_SITES,
@@ -127,17 +129,6 @@ final class SiteWitnesses {
         consentedAtStart = false;
         Files.deleteIfExists(consent);
         state = State.OPEN;
-    }
-
-    private void requireNoneServed(Map<SiteId, Optional<SiteReport>> reports) throws IOException {
-        List<String> served = saying(reports, report -> report.fence() > 0);
-        if (!served.isEmpty()) {
-            throw refusal(
-                    State.REFUSED,
-                    "this ledger is empty, but the sites %s have served another".formatted(served),
-                    "Stop all coordinators, and mount their disks or restore a backup. Or create the file %s to begin anew without the earlier jobs"
-                            .formatted(consent));
-        }
     }
 
     boolean hasConsent() {

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.FileUtils;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
@@ -40,14 +39,6 @@ final class StartupCheck {
         this.config = config;
         this.promised = promised;
         folder = LedgerFolder.in(config.stateDir());
-    }
-
-    /**
-     * For a ledger that is restored or begun anew. Raft takes the log with the later term for the right one, and the terms of the
-     * ledger that was given up are unknown. The time in microseconds is beyond them, however many they have skipped.
-     */
-    static long termOfANewHistory() {
-        return TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     }
 
     /** A quota, or a lack of inodes, shows only when something is written. */

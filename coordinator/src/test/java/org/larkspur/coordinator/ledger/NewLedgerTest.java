@@ -8,9 +8,12 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -44,32 +47,38 @@ class NewLedgerTest {
             for (Node node : cluster.nodes) {
                 node.start();
             }
-            Node elected = cluster.leader();
-            assertServesNothing(elected, job);
+            Node waiting = cluster.nodes.getFirst();
+            await().until(waiting.ledger::awaitsSites);
+            assertServesNothing(waiting, job);
 
-            cluster.reports = Map.of(OLD, Optional.of(new SiteReport(cluster.terms.getLast(), LedgerProgress.NONE)));
-            elected.awaitRole(ReplicaStatus.Role.CATCHING_UP);
-            assertServesNothing(elected, job);
+            cluster.reports = Map.of(OLD, Optional.of(followed(cluster.terms.getLast())));
+            waiting.awaitRole(ReplicaStatus.Role.CATCHING_UP);
+            assertServesNothing(waiting, job);
 
-            Path consent = Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
-            cluster.leader().ada().complete(2, 1);
-            assertThat(consent).doesNotExist();
+            Path consent = Files.createFile(waiting.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            serving(cluster).ada().complete(2, 1);
+            await().until(() -> Files.notExists(consent));
         }
     }
 
-    @Test
-    void disksThatAreMountedOneAtATimeKeepTheirLedger() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disksThatAreMountedOneAtATimeKeepTheirLedger(boolean sitesAreSilent) throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             String job = cluster.leader().ada().complete(1, 1);
-            startWithoutDisks(cluster);
-            assertThat(cluster.nodes)
-                    .allMatch(node -> node.ledger.replica().info().getCurrentTerm() == 0);
+            startWithoutDisks(
+                    cluster, Optional.of(followed(cluster.terms.getLast())).filter(_ -> !sitesAreSilent));
+            // Longer than sites take to connect, and than an election.
+            await().during(Duration.ofSeconds(sitesAreSilent ? 11 : 0))
+                    .until(() -> cluster.nodes.stream()
+                            .allMatch(node -> node.ledger.replica().info().getCurrentTerm() == 0));
 
             for (Node node : cluster.nodes) {
                 mountDisks(node);
             }
+            cluster.reports = Map.of(OLD, Optional.of(followed(cluster.terms.getLast())));
 
-            cluster.leader().ada().assertDrawn(job, 1, 1);
+            serving(cluster).ada().assertDrawn(job, 1, 1);
             assertThat(Folders.named(folder, "damaged-")).isEmpty();
         }
     }
@@ -83,13 +92,13 @@ class NewLedgerTest {
             Backup.take(cluster.leader().config, backup, false);
             restoreAll(cluster, backup);
             cluster.leader().ada().complete(2, 1);
-            startWithoutDisks(cluster);
+            startWithoutDisks(cluster, Optional.of(followed(cluster.terms.getLast())));
             if (restored) {
                 restoreAll(cluster, backup);
             } else {
                 Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
             }
-            String job = cluster.leader().ada().complete(3, 1);
+            String job = serving(cluster).ada().complete(3, 1);
 
             Node returning = cluster.others(cluster.leader()).getFirst();
             mountDisks(returning);
@@ -100,35 +109,72 @@ class NewLedgerTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "G21: a log that was begun before any site connected keeps its low term",
-            symptom = "to be greater than")
-    void aLedgerThatBeginsAnewOutranksEarlierOnesEvenIfNoSiteWasHeardInTime() throws IOException {
+    void aLedgerThatBeginsAnewOutranksEarlierOnesEvenIfNoSiteIsHeard() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
-            cluster.reports = Map.of(OLD, Optional.empty());
-            for (Node node : cluster.nodes) {
-                node.stop();
-                Folders.empty(node.stateDir.getParent());
-            }
-            long ofAnEarlierRestore = StartupCheck.termOfANewHistory();
-            for (Node node : cluster.nodes) {
-                node.start();
-            }
+            startWithoutDisks(cluster, Optional.empty());
+            long ofAnEarlierRestore = NewHistory.termBeyond(0);
 
-            Files.createFile(cluster.leader().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
 
-            Node leader = await().until(cluster::leader, node -> !node.ledger.awaitsSites());
-            assertThat(leader.ledger.replica().info().getCurrentTerm()).isGreaterThan(ofAnEarlierRestore);
+            assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
+                    .isGreaterThan(ofAnEarlierRestore);
         }
     }
 
-    private void startWithoutDisks(Coordinators cluster) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewHistoryOutranksOneThatBeganBeforeTheClockWasSetBack(boolean restored) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Path backup = folder.resolve("backup");
+            Backup.take(cluster.leader().config, backup, false);
+            long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+            startWithoutDisks(cluster, Optional.of(followed(tomorrow)));
+
+            if (restored) {
+                restoreAll(cluster, backup);
+            } else {
+                Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            }
+
+            assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
+                    .isGreaterThan(TimeUnit.MILLISECONDS.toMicros(tomorrow));
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            value = "G21: with no site to ask, a new history's term comes from the clock alone",
+            symptom = "to be greater than")
+    void norDoesAClockThatWasSetBackMatterIfTheSitesConnectLate() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+            startWithoutDisks(cluster, Optional.empty());
+            Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            serving(cluster);
+
+            cluster.reports = Map.of(OLD, Optional.of(followed(tomorrow)));
+            serving(cluster).ada().complete(1, 1);
+
+            assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
+                    .isGreaterThan(TimeUnit.MILLISECONDS.toMicros(tomorrow));
+        }
+    }
+
+    private static SiteReport followed(long term) {
+        return new SiteReport(term, LedgerProgress.NONE);
+    }
+
+    static Node serving(Coordinators cluster) {
+        return await().until(cluster::leader, node -> !node.ledger.awaitsSites());
+    }
+
+    private void startWithoutDisks(Coordinators cluster, Optional<SiteReport> report) throws IOException {
         for (Node node : cluster.nodes) {
             node.stop();
             Folders.copy(node.stateDir.getParent(), folder.resolve("disks-" + node.name));
             Folders.empty(node.stateDir.getParent());
         }
-        cluster.reports = Map.of(OLD, Optional.of(new SiteReport(cluster.terms.getLast(), LedgerProgress.NONE)));
+        cluster.reports = Map.of(OLD, report);
         for (Node node : cluster.nodes) {
             node.start();
         }

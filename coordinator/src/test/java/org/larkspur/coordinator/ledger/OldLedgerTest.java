@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -49,10 +50,65 @@ class OldLedgerTest {
             }
 
             Path consent = Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
-            await().until(() -> !elected.ledger.awaitsSites());
-            elected.ada().assertDrawn(kept, 1, 1);
-            assertThat(elected.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
-            assertThat(consent).doesNotExist();
+            Node leader = NewLedgerTest.serving(cluster);
+            leader.ada().assertDrawn(kept, 1, 1);
+            assertThat(leader.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
+            await().until(() -> Files.notExists(consent));
+        }
+    }
+
+    @Test
+    void consentAfterTheElectionOutranksTheLedgerThatWasGivenUpAndCountsOnce() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            completeAJobAndPutBack(cluster);
+            long beyondAllEarlier = NewHistory.termBeyond(0);
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+
+            Files.createFile(startUntilRefused(cluster).stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+
+            Replica leading = NewLedgerTest.serving(cluster).ledger.replica();
+            assertThat(leading.info().getCurrentTerm()).isGreaterThan(beyondAllEarlier);
+            assertThat(new NewHistory(leading).isOrdered()).isFalse();
+        }
+    }
+
+    @Test
+    void newerDisksThatComeBackOneAtATimeKeepTheirLedger() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.copy(node.stateDir.getParent(), snapshotOf(node));
+            }
+            startAll(cluster);
+            Node leader = cluster.leader();
+            // So that the newer marks have had more revisions than the old ones will gain.
+            List<String> later = IntStream.range(0, 20)
+                    .mapToObj(seed -> leader.ada().complete(seed, 1))
+                    .toList();
+            long newerTerm = leader.ledger.replica().info().getCurrentTerm();
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.copy(node.stateDir.getParent(), folder.resolve("newer-" + node.name));
+                Folders.copy(snapshotOf(node), node.stateDir.getParent());
+            }
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+            Node elected = startUntilRefused(cluster);
+            while (elected.ledger.replica().info().getCurrentTerm() <= newerTerm) {
+                for (Node node : cluster.nodes) {
+                    node.stop();
+                }
+                elected = startUntilRefused(cluster);
+            }
+
+            for (Node node : cluster.others(elected)) {
+                mountNewerDisks(node);
+                await().during(Duration.ofSeconds(3))
+                        .until(() -> !node.ledger.replica().machine().hasGivenWay());
+            }
+            mountNewerDisks(elected);
+
+            NewLedgerTest.serving(cluster).ada().assertDrawn(later.getLast(), 19, 1);
+            assertThat(Folders.named(folder, "damaged-")).isEmpty();
         }
     }
 
@@ -127,10 +183,10 @@ class OldLedgerTest {
             NewLedgerTest.assertServesNothing(elected, later);
 
             Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
-            await().until(() -> !elected.ledger.awaitsSites());
-            elected.ada().assertDrawn(meanwhile, 3, 1);
-            assertThat(elected.ada().get(later).status()).isEqualTo(404);
-            assertThat(elected.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
+            Node goingOn = NewLedgerTest.serving(cluster);
+            goingOn.ada().assertDrawn(meanwhile, 3, 1);
+            assertThat(goingOn.ada().get(later).status()).isEqualTo(404);
+            assertThat(goingOn.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
         }
     }
 
@@ -178,7 +234,7 @@ class OldLedgerTest {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             cluster.leader().ada().complete(1, 1);
             completeAJobAndPutBack(cluster);
-            long beyondAllEarlier = StartupCheck.termOfANewHistory();
+            long beyondAllEarlier = NewHistory.termBeyond(0);
             cluster.reports = Map.of(SOUTH, Optional.empty());
             for (Node node : cluster.nodes) {
                 Path consent = Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
@@ -188,7 +244,7 @@ class OldLedgerTest {
             }
             startAll(cluster);
 
-            Ledger leading = cluster.leader().ledger;
+            Ledger leading = NewLedgerTest.serving(cluster).ledger;
 
             assertThat(leading.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
             assertThat(leading.replica().info().getCurrentTerm()).isGreaterThan(beyondAllEarlier);
@@ -282,6 +338,12 @@ class OldLedgerTest {
             Folders.copy(snapshotOf(node), node.stateDir.getParent());
         }
         return later;
+    }
+
+    private void mountNewerDisks(Node node) throws IOException {
+        node.stop();
+        Folders.copy(folder.resolve("newer-" + node.name), node.stateDir.getParent());
+        node.start();
     }
 
     private Path snapshotOf(Node node) {

@@ -1,0 +1,18 @@
+# G25: old disks that the sites had refused displaced the newer ones
+
+**Found by** a model-written test, while looking for the mistake of [G21](3600-G21-late-consent-silence-and-the-clock.md) elsewhere. Three coordinators ran on old disks, and the sites refused them.
+The newer disks were put back one at a time. Each gave way to the old ledger, which went on refusing, and the jobs were only in `damaged-1`.
+
+**Cause.** A refused ledger still holds elections, and so gains terms. A follower gave way to any leader in a later term.
+
+**Fix.** A follower whose log contradicts the leader's gives way only on evidence: a site has followed a leader that it does not know, or terms were skipped, which only an operator's word does.
+Otherwise it keeps its ledger, stays out, and logs why. Once the last old disk is gone, the three go on.
+
+**Not taken.** Holding back the election, as for an empty log. Before an election a coordinator has not applied all of its log, so it cannot compare itself with the sites.
+
+**Cost.** A coordinator that should give way, to a leader that no operator has ordered, waits until a site connects to it that has followed that leader.
+
+**What stays, by reading.** If the old disks' marks gain more revisions than the newer ones had, a newer mark is taken for old. That coordinator keeps its ledger, but waits for entries that nobody has.
+The log therefore still says to stop all coordinators first.
+
+**Test.** `OldLedgerTest.newerDisksThatComeBackOneAtATimeKeepTheirLedger`.
