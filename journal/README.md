@@ -897,6 +897,10 @@ One entry for each bug, under its id.
 | [3402](3402-G20-an-old-backup-stopped-sound-sites.md) | G20: restoring a backup of 0.2.0 stopped sound sites |
 | [3403](3403-G21-the-wrong-ledger-had-the-later-term.md) | G21: an empty or abandoned ledger displaced the real one |
 | [3404](3404-the-checker-restores-and-changes-sites.md) | The promise checker restores a backup and changes the list of sites |
+| [3600](3600-G21-late-consent-silence-and-the-clock.md) | G21: late consent, silent sites and the clock |
+| [3601](3601-G25-refused-disks-displaced-newer-ones.md) | G25: old disks that the sites had refused displaced the newer ones |
+| [3602](3602-G24-a-publication-between-two-upgrades.md) | G24: a site that published between the coordinators' upgrade and its own served nothing |
+| [3603](3603-G4-why-no-small-rule-closes-it.md) | G4: why no rule at the coordinator closes it |
 | [3200](3200-K4-a-score-of-few-values.md) | K4: a score of few values repeats its terms too |
 | [3201](3201-K11-windows-in-carried-recipes.md) | K11: windows in carried recipes, and a margin that more runs removed |
 | [3202](3202-A2-the-last-turn-of-an-outer-loop.md) | A2: nothing corrects an outer loop's last turn |

@@ -6,12 +6,16 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.larkspur.protocol.codec.NumberedVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The latest publication that one of the site's disks or the ledger has seen, and that the site's own record lacks. Until the site has
  * those very rows and schemas again, or its operator has given them up, it serves nothing and deletes nothing.
  */
 final class MissedPublication {
+    private static final Logger LOG = LoggerFactory.getLogger(MissedPublication.class);
+
     private final VersionFiles files;
     private final Path folder;
     private Optional<NumberedVersion> missed = Optional.empty();
@@ -31,6 +35,20 @@ final class MissedPublication {
         return true;
     }
 
+    /** Whether the ledger's version is from before the site's upgrade, and its tables are among those that the site has replaced. */
+    boolean isLongReplaced(NumberedVersion seen, Secret siteSecret) {
+        VersionRecord record = files.record();
+        if (seen.number() != VersionRecord.UNNUMBERED || record.follows(seen) || get().isPresent()) {
+            return false;
+        }
+        try {
+            return ForgottenVersions.include(seen, record.tables(), siteSecret);
+        } catch (IOException e) {
+            LOG.warn("{} cannot be compared with the site's earlier tables: {}", seen.describe(), e.toString());
+            return false;
+        }
+    }
+
     synchronized Optional<NumberedVersion> get() {
         return missed;
     }
@@ -40,13 +58,16 @@ final class MissedPublication {
         NumberedVersion own = files.record().latest();
         return get().filter(seen -> !seen.hasContentOf(own))
                 .map(seen ->
-                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again, with their .json files. To go on without them, run: touch %s"
+                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again, with their .json files. To go on without them%s, run: touch %s"
                                 .formatted(
                                         seen.describe(),
                                         folder.resolve(VersionFiles.LIST),
                                         seen.version().equals(own.version())
                                                 ? "those rows under another schema or format"
                                                 : own.describe(),
+                                        seen.number() == VersionRecord.UNNUMBERED
+                                                ? ", or if you replaced that version before the upgrade and no disk was put back"
+                                                : "",
                                         consentTo(seen)));
     }
 

@@ -45,7 +45,7 @@ record VersionRecord(
     private static final int PUBLICATIONS_REMEMBERED = 1000;
 
     /** What the ledger has until it has heard a site that numbers its publications. */
-    private static final long UNNUMBERED = 0;
+    static final long UNNUMBERED = 0;
 
     VersionRecord {
         lastServed = Objects.requireNonNullElse(lastServed, List.of());

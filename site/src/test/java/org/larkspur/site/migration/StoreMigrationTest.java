@@ -31,6 +31,7 @@ import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.site.store.Table;
+import org.larkspur.testing.KnownIssue;
 
 /** On stores that the releases themselves wrote: see {@code WriteOldStore.java} among the resources. */
 class StoreMigrationTest {
@@ -313,6 +314,38 @@ class StoreMigrationTest {
             store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of()));
             assertThat(store.behind()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void norBehindOneWhoseVersionItHadReplacedAndNoLongerKept(int format) throws IOException {
+        unpack(format);
+        keepOnlyTheLastVersion();
+        try (SiteStore store = open()) {
+            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L)));
+            assertThat(store.behind()).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "G24: a version whose tables are forgotten too counts as lost", symptom = "Expecting an empty")
+    void norBehindOneWhoseTablesItHasForgotten() throws IOException {
+        unpack(5);
+        JsonFile.write(
+                root.resolve("marks/history.json"),
+                new NumberPublications.History(5, keepOnlyTheLastVersion().parts()));
+        try (SiteStore store = open()) {
+            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L)));
+            assertThat(store.behind()).isEmpty();
+        }
+    }
+
+    private Publication keepOnlyTheLastVersion() throws IOException {
+        Path list = root.resolve("marks/publications.json");
+        NumberPublications.Index index = JsonFile.read(list, NumberPublications.Index.class);
+        Publication last = index.publications().getLast();
+        JsonFile.write(list, new NumberPublications.Index(index.format(), List.of(last)));
+        return last;
     }
 
     @ParameterizedTest
