@@ -185,6 +185,11 @@ class Record:
     stored_replies: dict[str, int] = field(default_factory=dict)  # the files of them that each coordinator has left
     open_ports: dict[str, set[int]] = field(default_factory=lambda: defaultdict(set))  # but for a site's metrics
 
+    @property
+    def all_orders(self) -> list[Order]:
+        """What was said of a job before a restore gave it up had to be right too."""
+        return self.given_up + self.orders
+
     def log_lines(self, site: str, copy: Path) -> Iterator[bytes]:
         """From the first line on, through the archive. A segment that is in both is read from the archive."""
         segments = {file.name: file for file in copy.glob("*.jsonl")}
@@ -216,6 +221,12 @@ class Record:
         self.given_up += later
         self.orders[:] = [order for order in self.orders if order not in later] + anew
         return anew
+
+    def earliest_start(self, order: Order) -> float:
+        """An order that made a second job, because the backup lacked its first, began again at the restore."""
+        if any(each.request_id == order.request_id and each.job_id not in (None, order.job_id) for each in self.given_up):
+            return max(fault.struck for fault in self.faults if fault.disk == "backed-up")
+        return order.placed
 
     def editions(self, order: Order) -> Editions:
         versions = order.result.get("versions", {})

@@ -25,7 +25,7 @@ Steps = dict[int, dict[int, float]]  # when each step was first answered, by the
 
 
 def check(record: Record, findings: Findings) -> None:
-    orders = {order.job_id: order for order in record.given_up + record.orders}
+    orders = {order.job_id: order for order in record.all_orders}
     stamps, counts, masked, refused = _Stamps(findings), Counter(), set(), set()
     for site in record.logs:
         for line in _whole_log(record, site, findings):
@@ -40,7 +40,7 @@ def check(record: Record, findings: Findings) -> None:
             # A masked product belongs to all the jobs that wait for it, and may outlive the one in its lines.
             if line["job"] is not None and line["step"] is not None and line["step"] < FIRST_STEP_OF_A_BUILD:
                 stamps.add(site, line, record.true_time(site, line["time"]))
-    for order in record.orders:
+    for order in record.all_orders:
         if order.completed:
             stamps.check_result(order, record.sites_behind(order), _stages_by_site(record, order))
             _check_rows_behind_result(record, order, findings)
@@ -166,11 +166,14 @@ def _unstored(record: Record, times: dict[int, float]) -> int:
 
 
 def _check_that_it_was_resumed(record: Record, order: Order, first_attempt: Steps, findings: Findings) -> None:
-    """An attempt that has had the time to store its pins outlives its leader, unless a site has lost something or was removed."""
+    """An attempt that has had the time to store its pins outlives its leader, unless a site has lost something, or one of its own was removed."""
     if order.result["attempt"] == 1 or 0 not in first_attempt or _unstored(record, first_attempt[0]) == len(first_attempt[0]):
         return
+    sites = sites_of(order.work, record.book)
     if not any(
-        fault.disk != "kept" or (fault.kind in ("kill", "rot", "removal") and not fault.may_cost_a_leader)
+        fault.disk != "kept"
+        or (fault.kind in ("kill", "rot") and not fault.may_cost_a_leader)
+        or (fault.kind == "removal" and fault.node in sites and order.placed < fault.struck)
         for fault in record.faults
         if fault.ordered < order.ending.received
     ):

@@ -11,11 +11,11 @@ STACK_TRACE = re.compile(r"Exception|\.java:\d+|\bjava\.\w+\.")
 
 
 def check(record: Record, findings: Findings) -> None:
-    held_up = [order for order in record.orders if _was_held_up(order)]
+    held_up = [order for order in record.all_orders if _was_held_up(order)]
     for order in held_up:
         if not any(view.reply.get("waiting_for") for view in order.views):
             findings.violate("says-why", f"{order} was held up, and never said by what")
-    for order in record.orders:
+    for order in record.all_orders:
         if order.code:
             _check_error(record, order, findings)
     told = sum(any(view.reply.get("waiting_for") for view in order.views) for order in record.orders)

@@ -14,9 +14,14 @@ NO_VERDICT = (None, 307, 503)
 
 def check(record: Record, findings: Findings) -> None:
     for order in record.orders:
-        _check_acceptance(record, order, findings)
+        _check_acceptance(order, record.listings.get(order.analyst), findings)
         _check_permanence(order, findings)
         _check_end(record, order, findings)
+    for order in record.given_up:
+        _check_acceptance(order, None, findings)
+        _check_permanence(order, findings)
+        if order.ending:
+            _check_end(record, order, findings)
     _check_the_cut_off(record, findings)
     _check_the_stalled(record, findings)
     ends = Counter(order.code or order.result.get("state", "never ended") for order in record.orders)
@@ -26,12 +31,12 @@ def check(record: Record, findings: Findings) -> None:
     )
 
 
-def _check_acceptance(record: Record, order: Order, findings: Findings) -> None:
-    listed = [job["id"] for job in record.listings.get(order.analyst, []) if job["request_id"] == order.request_id]
+def _check_acceptance(order: Order, listing: list[dict] | None, findings: Findings) -> None:
+    listed = [job["id"] for job in listing or [] if job["request_id"] == order.request_id]
     ids = {exchange.reply["id"] for exchange in order.acceptances} | set(listed)
     if len(ids) > 1:
         findings.violate("one-job-a-request", f"request {order.request_id} made the jobs {sorted(ids)}")
-    if order.job_id and order.analyst in record.listings and order.job_id not in listed:
+    if order.job_id and listing is not None and order.job_id not in listed:
         findings.violate("durable", f"{order} was accepted, and is not among its analyst's jobs")
     for exchange in order.exchanges:
         if exchange.reuses_the_request_id:
@@ -47,7 +52,7 @@ def _check_the_cut_off(record: Record, findings: Findings) -> None:
     asked = 0
     for fault in record.faults:
         if fault.kind == "cut" and fault.node in record.apis:
-            for order in record.orders:
+            for order in record.all_orders:
                 for exchange in order.exchanges:
                     alone = fault.struck < order.placed and exchange.received < fault.lifted
                     if alone and (exchange.method, exchange.coordinator) == ("POST", record.apis[fault.node]):

@@ -6,7 +6,7 @@ from .findings import Findings
 
 
 def check(record: Record, findings: Findings) -> None:
-    for order in record.orders:
+    for order in record.all_orders:
         may_run_ahead = isinstance(order.work, Model) and order.work.loops != "step"
         if order.completed and order.result["stats"]["predicted_iterations"] and not may_run_ahead:
             findings.violate("stats", f"{order} was to be stepped, and reports {order.result['stats']}")

@@ -13,7 +13,7 @@ ENOUGH_JOBS = 20
 
 
 def check(record: Record, findings: Findings) -> None:
-    for order in record.orders:
+    for order in record.all_orders:
         if order.code == "SITE_UNREACHABLE" and not _was_due(record, order):
             findings.violate(
                 "not-before-120-s", f"{order} failed at {order.result['ended_at']}: {order.result['error']}"

@@ -15,8 +15,7 @@ CLEARLY_DIFFERENT = 1e-6
 
 
 def check(record: Record, findings: Findings) -> None:
-    orders = record.orders + record.given_up
-    completed = [order for order in orders if order.completed and _pinned_well(record, order, findings)]
+    completed = [order for order in record.all_orders if order.completed and _pinned_well(record, order, findings)]
     expected = answers(record.book, {(order.work, record.editions(order)) for order in completed})
     errors = {order: worst_error(_outputs(order), expected[order.work, record.editions(order)]) for order in completed}
     for order, error in errors.items():
@@ -43,6 +42,7 @@ def _check_folds(record: Record, orders: list[Order], findings: Findings) -> Non
 
 def _pinned_well(record: Record, order: Order, findings: Findings) -> bool:
     """Each version must have been the site's current one at some time while the job ran."""
+    start = record.earliest_start(order)
     for site, edition in record.editions(order):
         version = order.result["versions"].get(site)
         if edition is None:
@@ -51,7 +51,7 @@ def _pinned_well(record: Record, order: Order, findings: Findings) -> bool:
         history = [each for each in record.publications if each.site == site]
         replaced = [each.served for each in history[1:]] + [math.inf]
         if not any(
-            each.version == version and each.ordered <= order.ending.received and order.placed <= until
+            each.version == version and each.ordered <= order.ending.received and start <= until
             for each, until in zip(history, replaced)
         ):
             findings.violate("pinned-version", f"{order} used {version}, which was not current at {site}")

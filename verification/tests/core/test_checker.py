@@ -10,10 +10,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from ...faults.checks import boundary, explanations, ledger, loops, outages, perimeter, removals
+from ...faults.checks import boundary, explanations, ledger, loops, outages, perimeter, removals, results
 from ...faults.checks.findings import Findings
 from ...faults.modellers import Poisson
-from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Record, Skew
+from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Publication, Record, Skew
 from ...faults.sizes import SIZES
 from ...faults.watch import listening_ports, memory_cap, recovery_pieces
 from ...faults.work import Joined, Products
@@ -83,6 +83,45 @@ def test_a_restore_may_change_only_what_was_said_after_the_backup_began(backup_b
     order.exchanges.append(Exchange("host:1", "POST", "/v1/jobs", {}, 60, 60, 202, {"id": job}))
     order.exchanges.append(Exchange("host:1", "GET", f"/v1/jobs/{job}", None, 70, 70, 200, end))
     assert violated(ledger, record) == claims
+
+
+@pytest.mark.parametrize(
+    "end, second_job, promise, claims",
+    [
+        ({"state": "COMPLETED"}, "j", ledger, set()),
+        ({"state": "COMPLETED"}, "another", ledger, {"one-job-a-request"}),
+        ({"state": "FAILED", "error": {"code": "INTERNAL"}}, "j", ledger, {"explained-failure"}),
+        ({"state": "FAILED", "error": {"code": "INTERNAL"}}, "j", explanations, {"named-error"}),
+        ({"state": "FAILED", "error": AWAY, "ended_at": "1970-01-01T00:00:30Z"}, "j", outages, {"not-before-120-s"}),
+    ],
+)
+def test_a_restore_excuses_nothing_that_went_wrong_before_it(end, second_job, promise, claims):
+    record = record_of((30, end))
+    record.orders[0].exchanges.append(Exchange("host:1", "POST", "/v1/jobs", {}, 40, 40, 202, {"id": second_job}))
+    record.give_up_all_since(5)
+    record.orders.clear()
+    assert violated(promise, record) == claims
+
+
+@pytest.mark.parametrize("job, version, wrong", [("j", "old", False), ("new", "new", False), ("new", "old", True)])
+def test_a_job_that_is_submitted_again_reads_no_version_from_before_the_restore(job, version, wrong):
+    publications = [Publication("a", 0, "old", 0, 0), Publication("a", 1, "new", 20, 21)]
+    record = record_of(faults=[Fault("kill", "coordinator-1", 50, 50, 0, "backed-up")], publications=publications)
+    record.book.holders = lambda _: ["a"]
+    (order,) = record.give_up_all_since(5)
+    end = RUNNING | {"state": "COMPLETED", "versions": {"a": version}}
+    order.exchanges.append(Exchange("host:1", "POST", "/v1/jobs", {}, 60, 60, 202, {"id": job}))
+    order.exchanges.append(Exchange("host:1", "GET", f"/v1/jobs/{job}", None, 70, 70, 200, end))
+    results._pinned_well(record, order, findings := Findings())
+    assert set(findings.violations) == ({"pinned-version"} if wrong else set())
+
+
+@pytest.mark.parametrize("site, removed, wrong", [("b", 20, False), ("b", 5, True), ("c", 20, True)])
+def test_a_removal_excuses_a_new_attempt_only_of_a_job_that_was_reading_the_site(site, removed, wrong):
+    record = record_of((30, {"state": "COMPLETED", "attempt": 2}), faults=[Fault("removal", site, removed, removed, 0)])
+    record.book.holders = lambda _: ["a", "b"]
+    boundary._check_that_it_was_resumed(record, record.orders[0], {0: {0: 10, 1: 19}}, findings := Findings())
+    assert set(findings.violations) == ({"resumes"} if wrong else set())
 
 
 def record_on(sites: str, fault: Fault) -> Record:
