@@ -238,8 +238,9 @@ final class CsvReader extends FormatReader {
                 String problem = texts.size() > header.size()
                         ? " goes on past the last column, '" + header.getLast() + "'"
                         : " ends before column '" + header.get(texts.size()) + "'";
-                String advice = ". Give every column a name, that of R's row names too, or "
-                        + Format.advice("separator", "the right one, or \"header_line\" to the header's line,");
+                String others = "\"header_line\" to the header's line, or \"row_names\" to true for R's row names,";
+                String advice =
+                        ". Give every column a name, or " + Format.advice("separator", "the right one, " + others);
                 throw new ImportException("line " + line + problem + (rows == 0 ? advice : ""));
             }
             for (int at : unnamed) {

@@ -153,6 +153,14 @@ class EachRowOnceTest {
     }
 
     @Test
+    void rowNamesBeforeFullRowsAreRefusedWithTheSettingThatReadsThem() throws IOException {
+        write(folder.resolve("loans.csv"), lines("\"amount\",\"recovery\"", 60, i -> "\"" + (i + 1) + "\",7.5,2"));
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("\"row_names\"");
+        write(folder.resolve("loans.format.json"), "{\"row_names\": true}");
+        assertThat(Export.in(folder).rows().values()).containsOnly(List.of(7.5, 2.0));
+    }
+
+    @Test
     void aKeyIsNoRowNameIfTheNextColumnCannotBeTheKey() throws IOException {
         write(folder.resolve("loans.csv"), lines("key,amount", 60, i -> (i + 1) + ",7.5,"));
         assertThat(Export.in(folder).column(0)).hasSize(60).containsOnly(7.5);
