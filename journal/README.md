@@ -918,3 +918,4 @@ One entry for each bug, under its id.
 | [2813](2813-a-second-reading-of-the-new-scenarios.md) | A second reading of the scenarios `restore` and `site-list` |
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
+| [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |

@@ -71,6 +71,21 @@ public enum UnaryOp {
         };
     }
 
+    /** Whether it is a sine or a cosine. */
+    public boolean isWave() {
+        return this == SIN || this == COS;
+    }
+
+    /**
+     * The next double towards zero, if a wave's result of 1 or -1 misses its peak by so much that some libraries give that one.
+     * Otherwise the result itself. A whole result would pass for exact.
+     */
+    public double offPeak(double x, double result) {
+        boolean misses =
+                isWave() && Math.abs(result) == 1 && Math.abs(this == SIN ? Math.cos(x) : Math.sin(x)) > 0x1p-30;
+        return misses ? Math.nextAfter(result, 0) : result;
+    }
+
     /** Whether every result is 0 or 1. */
     public boolean isLogical() {
         return this == NOT || this == IS_NAN || this == IS_INFINITE;

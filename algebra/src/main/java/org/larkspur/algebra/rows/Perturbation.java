@@ -93,7 +93,7 @@ public record Perturbation(int draw, boolean amplified, boolean byTerms) {
         if (function == UnaryOp.SIGMOID) {
             return 1 / (1 + function(UnaryOp.EXP, -x, Math.exp(-x)));
         }
-        double moved = moved(result, key(function.ordinal(), x));
+        double moved = moved(function.offPeak(x, result), key(function.ordinal(), x));
         return switch (function) {
             case SIN, COS, TANH -> Math.abs(moved) > 1 ? Math.signum(moved) : moved;
             case COSH -> moved < 1 ? 1 : moved;

@@ -24,7 +24,8 @@ public final class CellRanges {
             Range x = input.full().get(cell);
             double value = result.values()[cell];
             Range full = x.isOpen() ? CellRules.of(function, x) : Range.of(value);
-            if (function.isTranscendental() && (full.isOpen() || !isTrivial(x.low(), value))) {
+            if (function.isTranscendental()
+                    && (full.isOpen() || !isTrivial(x.low(), function.offPeak(x.low(), value)))) {
                 full = ofLibrary(function, x, full);
             }
             if (full.isOpen()) {

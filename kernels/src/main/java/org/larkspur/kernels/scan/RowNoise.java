@@ -40,6 +40,11 @@ public final class RowNoise {
         } else {
             library.map(function, in, out, count);
         }
+        if (function.isWave()) {
+            for (int i = 0; i < count; i++) {
+                out[i] = function.offPeak(in[i], out[i]);
+            }
+        }
         move(how, function, in, out, count);
     }
 
