@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
@@ -85,6 +86,9 @@ class OldLedgerTest {
             List<String> later = IntStream.range(0, 20)
                     .mapToObj(seed -> leader.ada().complete(seed, 1))
                     .toList();
+            await().until(() -> cluster.nodes.stream()
+                    .allMatch(
+                            node -> node.ledger.job(new JobId(later.getLast())).isPresent()));
             long newerTerm = leader.ledger.replica().info().getCurrentTerm();
             for (Node node : cluster.nodes) {
                 node.stop();
