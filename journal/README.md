@@ -919,3 +919,4 @@ One entry for each bug, under its id.
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
+| [2817](2817-E21-a-remainder-that-was-none.md) | E21: `%%` gave no remainder, and `1 ^ NaN` no value |

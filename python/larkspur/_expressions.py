@@ -20,21 +20,15 @@ from ._coding import date_text, days
 from ._labels import Matrix
 from .catalog import Column, suggestion
 
-
-def _power(x: Any, y: Any) -> Any:
-    """The sites, unlike NumPy, have no value for 1 to a missing or infinite power."""
-    return np.where((np.abs(x) == 1) & ~np.isfinite(y), np.nan, np.power(x, y))
-
-
 # Each operator's DML, and the same in NumPy.
 OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "Add": ("({} + {})", np.add),
     "Sub": ("({} - {})", np.subtract),
     "Mult": ("({} * {})", np.multiply),
     "Div": ("({} / {})", np.divide),
-    "FloorDiv": ("({} %/% {})", lambda x, y: np.floor(np.divide(x, y))),
-    "Mod": ("({} %% {})", lambda x, y: x - np.floor(np.divide(x, y)) * y),
-    "Pow": ("({} ^ {})", _power),
+    "FloorDiv": ("({} %/% {})", lambda x, y: np.where(np.isinf(x), np.divide(x, y), np.floor_divide(x, y))),
+    "Mod": ("({} %% {})", lambda x, y: np.mod(x, y) + 0.0),
+    "Pow": ("({} ^ {})", np.power),
     "USub": ("(-{})", np.negative),
     "Lt": ("({} < {})", np.less),
     "LtE": ("({} <= {})", np.less_equal),

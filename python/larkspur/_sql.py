@@ -22,14 +22,18 @@ if TYPE_CHECKING:
 
 # DuckDB raises an error outside a function's domain, and SQLite gives NULL for a division by zero.
 QUOTIENT = f"CASE WHEN {{1}} = 0 THEN nullif({{0}}, 0) * {INF} ELSE {{0}} / {{1}} END"
+# In both, `mod` is exact, and has the sign of its first operand.
+REST = "mod({0}, nullif({1}, 0))"
+REMAINDER = f"CASE WHEN {REST} <> 0 AND ({{0}} < 0) <> ({{1}} < 0) THEN {REST} + {{1}} ELSE {REST} END"
+ROUNDED_UP = f"floor({QUOTIENT}) = {QUOTIENT} AND 2 * abs({REMAINDER}) >= abs({{1}})"
 ARITHMETIC = {
     "Add": "{0} + {1}",
     "Sub": "{0} - {1}",
     "Mult": "{0} * {1}",
     "Div": QUOTIENT,
-    "FloorDiv": f"floor({QUOTIENT})",
-    "Mod": "{0} - floor({0} / nullif({1}, 0)) * {1}",
-    "Pow": f"CASE WHEN {{1}} = 0 THEN 1e0 WHEN abs({{0}}) <> 1 OR abs({{1}}) < {INF} THEN pow({{0}}, {{1}}) END",
+    "FloorDiv": f"floor({QUOTIENT}) - CASE WHEN {ROUNDED_UP} THEN 1 ELSE 0 END",
+    "Mod": REMAINDER,
+    "Pow": "CASE WHEN {1} = 0 OR {0} = 1 THEN 1e0 ELSE pow({0}, {1}) END",
     "USub": "-{0}",
     "abs": "abs({0})",
     "exp": "exp({0})",

@@ -21,7 +21,7 @@ _LIBRARY |= {"asin": np.arcsin, "acos": np.arccos, "atan": np.arctan}
 _OPERATORS = {"+": np.add, "-": np.subtract, "*": np.multiply, "/": np.divide, "==": np.equal, "!=": np.not_equal}
 _OPERATORS |= {"<": np.less, "<=": np.less_equal, ">": np.greater, ">=": np.greater_equal}
 _OPERATORS |= {"&": np.logical_and, "&&": np.logical_and, "|": np.logical_or, "||": np.logical_or}
-_OPERATORS |= {"%/%": lambda x, y: np.floor(x / y), "%%": lambda x, y: x - np.floor(x / y) * y}
+_OPERATORS |= {"%/%": lambda x, y: np.where(np.isinf(x), x / y, np.floor_divide(x, y))[()], "%%": lambda x, y: np.mod(x, y) + 0.0}
 _ALIASES = {"avg": "mean", "pmin": "min", "pmax": "max", "append": "cbind", "ctable": "table", "inverse": "inv"}
 _ALIASES |= {"centralMoment": "moment", "lm": "lmDS", "as.double": "as_scalar"}
 _MOST_CELLS = 4_000_000
@@ -74,11 +74,9 @@ class Functions:
     def _power(self, base, exponent):
         if np.size(exponent) == 1 and scalar(exponent) in (1, 2):
             return (base * base if scalar(exponent) == 2 else base) + np.zeros_like(exponent) * -1
-        # As in Java, where C says 1.
-        undefined = (np.abs(base) == 1) & ~np.isfinite(exponent)
         # NumPy takes a square root for a power of 0.5, and so gives NaN for minus infinity.
         powers = np.power(np.where((base == -np.inf) & (exponent == 0.5), np.inf, base), exponent)
-        return self._arithmetic.library(self._cast(np.where(undefined, np.nan, powers)))
+        return self._arithmetic.library(self._cast(powers))
 
     # Cells
 

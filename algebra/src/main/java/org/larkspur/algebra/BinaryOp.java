@@ -37,9 +37,9 @@ public enum BinaryOp {
             case SUBTRACT -> x - y;
             case MULTIPLY -> x * y;
             case DIVIDE -> x / y;
-            case POWER -> y == 2 ? x * x : y == -1 ? 1 / x : Math.pow(x, y);
-            case MODULO -> x - Math.floor(x / y) * y;
-            case INTEGER_DIVIDE -> Math.floor(x / y);
+            case POWER -> y == 2 ? x * x : y == -1 ? 1 / x : power(x, y);
+            case MODULO -> remainder(x, y);
+            case INTEGER_DIVIDE -> wholeQuotient(x, y);
             case MIN -> Math.min(x, y);
             case MAX -> Math.max(x, y);
             case LESS -> x < y ? 1 : 0;
@@ -52,6 +52,24 @@ public enum BinaryOp {
             case OR -> x != 0 || y != 0 ? 1 : 0;
             case XOR -> (x != 0) != (y != 0) ? 1 : 0;
         };
+    }
+
+    /** As in IEEE 754. Java's has no value for 1 to a missing or infinite power. */
+    private static double power(double x, double y) {
+        return x == 1 || (x == -1 && Double.isInfinite(y)) ? 1 : Math.pow(x, y);
+    }
+
+    /** Exact, with the sign of its divisor. A zero is positive. */
+    private static double remainder(double x, double y) {
+        double rest = x % y;
+        return rest == 0 ? 0 : (rest < 0) == (y < 0) ? rest : rest + y;
+    }
+
+    /** The one that goes with the remainder. A division may round up to a whole number, as 1 / 0.1 does. */
+    private static double wholeQuotient(double x, double y) {
+        double quotient = x / y;
+        double whole = Math.floor(quotient);
+        return whole == quotient && 2 * Math.abs(remainder(x, y)) >= Math.abs(y) ? whole - 1 : whole;
     }
 
     /** Whether the last bit of an argument can move the result by far more. */

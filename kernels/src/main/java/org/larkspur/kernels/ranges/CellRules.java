@@ -68,10 +68,10 @@ final class CellRules {
                 (x.holds(0) && Double.isInfinite(y.size())) || (y.holds(0) && Double.isInfinite(x.size()))
                         ? Range.ANYTHING
                         : corners(function, x, y);
-            case DIVIDE -> quotient(x, y);
+            case DIVIDE -> quotient(function, x, y);
             case POWER -> power(x, y);
-            case INTEGER_DIVIDE -> of(UnaryOp.FLOOR, quotient(x, y));
-            case MODULO -> of(BinaryOp.SUBTRACT, x, of(BinaryOp.MULTIPLY, of(BinaryOp.INTEGER_DIVIDE, x, y), y));
+            case INTEGER_DIVIDE -> quotient(function, x, y);
+            case MODULO -> remainder(x, y);
         };
     }
 
@@ -102,10 +102,19 @@ final class CellRules {
                 : first;
     }
 
-    private static Range quotient(Range x, Range y) {
+    private static Range quotient(BinaryOp division, Range x, Range y) {
         boolean overPole = y.holds(0) && isNegative(y.low()) && !x.isNaN();
         boolean zeroByZero = !x.isSurelyTrue() && !y.isSurelyTrue() && (x.isOpen() || y.isOpen());
-        return overPole || zeroByZero ? Range.ANYTHING : corners(BinaryOp.DIVIDE, x, y);
+        return overPole || zeroByZero ? Range.ANYTHING : corners(division, x, y);
+    }
+
+    /** It is monotonic between two multiples of the divisor, and across one it may be anywhere up to the divisor. */
+    private static Range remainder(Range x, Range y) {
+        Range times = quotient(BinaryOp.INTEGER_DIVIDE, x, y);
+        if (Double.isInfinite(times.size()) || Double.isInfinite(y.size())) {
+            return Range.ANYTHING;
+        }
+        return times.isOpen() || times.size() >= 0x1p52 ? y.with(0) : corners(BinaryOp.MODULO, x, y);
     }
 
     /** At a pole, -0 counts as negative. */
@@ -119,9 +128,9 @@ final class CellRules {
         }
         boolean overPole = !base.isSurelyTrue() && isNegative(base.low()) && exponent.low() < 0;
         boolean sometimesWhole = base.low() < 0 && exponent.isOpen() && Math.floor(exponent.high()) >= exponent.low();
-        // NaN to the power of zero is one, one to an infinite power is NaN, and minus infinity has roots.
+        // NaN to the power of zero is one, so is one to any power, and minus infinity has roots.
         boolean sometimesNaN = (base.isNaN() && exponent.holds(0))
-                || (Double.isInfinite(exponent.size()) && (base.holds(1) || base.holds(-1)))
+                || (!Double.isFinite(exponent.size()) && (base.holds(1) || base.holds(-1)))
                 || base.holds(Double.NEGATIVE_INFINITY);
         if (overPole || sometimesWhole || sometimesNaN) {
             return Range.ANYTHING;
