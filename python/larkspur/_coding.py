@@ -3,16 +3,27 @@
 import re
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, time, timedelta
+from numbers import Number
 from typing import Any
 
 import numpy as np
 
 from ._labels import Matrix
-from ._spelling import MISSING_CELLS, MISSING_UNLESS_TEXT, NO, YES, levels_by_text, spelling, stripped
+from ._spelling import (
+    MISSING_CELLS,
+    MISSING_UNLESS_TEXT,
+    NO,
+    OTHER,
+    YES,
+    levels_by_text,
+    levels_by_typed_text,
+    spelling,
+    stripped,
+    typed_text,
+)
 from .catalog import Column
 
-OTHER = "(other)"
 MISSING = "(missing)"
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 FIRST_DAY, LAST_DAY = ((day - EPOCH.date()).days for day in (date.min, date.max))
@@ -83,7 +94,7 @@ def _coded(column: Column, cells: Any) -> Matrix:
     if cells.dtype.kind == "f" and cells.dtype.itemsize < 8:
         cells = _as_written(cells)
     if cells.dtype.kind == "m":
-        cells = _elapsed_days(cells)
+        cells = _elapsed_days(cells, column)
     if column.kind == "number" and cells.dtype.kind in "fiub":
         return np.asarray(cells, dtype=np.float64)
     if cells.dtype.kind == "M":
@@ -108,8 +119,13 @@ def _widened(value: Any) -> float:
     return float(value if value.itemsize == 2 and value.is_integer() else str(value))
 
 
-def _elapsed_days(durations: Any) -> Any:
+def _elapsed_days(durations: Any, column: Column) -> Any:
     """Whole days are taken first, since nanoseconds soon have more digits than a double."""
+    if not column.is_duration and not np.isnat(durations).all():
+        raise ValueError(
+            f"the column '{column.name}' holds durations, but the model was fitted on plain numbers, which may be days or"
+            " ticks: give numbers in the lenders' unit"
+        )
     day = np.timedelta64(1, "D")
     whole = abs(durations).astype("timedelta64[D]")
     return np.sign(durations / day) * (whole / day + (abs(durations) - whole) / day)
@@ -133,7 +149,7 @@ def _code(column: Column, codes: Mapping[str, float], cell: Any) -> float:
     elif isinstance(cell, NARROW):
         cell = _widened(cell)
     elif isinstance(cell, timedelta | np.timedelta64):
-        cell = float(_elapsed_days(np.timedelta64(cell)))
+        cell = float(_elapsed_days(np.timedelta64(cell), column))
     elif column.kind == "date":
         cell = getattr(cell, "start_time", cell)  # a period of pandas
     text = stripped(str(cell))
@@ -157,17 +173,13 @@ def _code(column: Column, codes: Mapping[str, float], cell: Any) -> float:
 
 
 def _levels_read_as(cell: Any, column: Column) -> list[str]:
-    """A reader that guesses types makes the number 501 of the level 00501, and does the like with flags and dates."""
-
-    def gives_cell(level: str) -> bool:
-        try:
-            if isinstance(cell, bool | np.bool_):
-                return level.lower() == str(cell).lower()
-            return days(level) == days(cell) if isinstance(cell, date) else float(level) == float(cell)
-        except (TypeError, ValueError):
-            return False
-
-    found = [] if isinstance(cell, str) else [level for level in map(stripped, column.levels) if gives_cell(level)]
+    """The level of which a reader that guesses types made this cell, if any. It may also have been a new one of that type."""
+    if not isinstance(cell, Number | np.bool_ | date | time):
+        return []
+    read_as = levels_by_typed_text(column)
+    found = read_as.get(typed_text(cell), [])
     if len(found) > 1:
         raise ValueError(f"{cell!r} in the column '{column.name}' could be {' or '.join(found)}: give it as text")
+    if not read_as and str(cell) not in column.levels:
+        raise ValueError(f"the column '{column.name}' holds {cell!r}, which is like none of its levels: give it as text")
     return found

@@ -11,7 +11,7 @@ import numpy as np
 from . import _dml, _faults, errors
 from ._expressions import Term
 from ._labels import Matrix
-from ._selection import Selection, Variable
+from ._selection import Variable
 from ._snapshot import Snapshot
 from .job import Result
 
@@ -30,7 +30,7 @@ class Call:
 
     def __init__(self, snapshot: Snapshot, dataset: str, where: str | None = None) -> None:
         self.snapshot = snapshot
-        self.selection = Selection(snapshot.catalog, dataset, where)
+        self.selection = snapshot.select(dataset, where)
         self._subjects: dict[str, Variable] = {}
 
     def columns(self, variables: Sequence[Variable], positions: Iterable[int] | None = None) -> str:

@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from . import _dml, errors
-from ._coding import OTHER
 from ._expressions import LOGICAL, Term, chain, condition, finite, parse, spelled
+from ._spelling import OTHER
 from .catalog import Column, Dataset, Holding, suggestion
 
 Columns = str | Sequence[str] | None
@@ -208,6 +208,8 @@ class Selection:
             found, place = self._column(column.name), f"'{column.name}' in '{self.dataset.name}'"
             if found.kind != column.kind:
                 raise ValueError(f"{place} is {found.kind}, and was {column.kind} in the fit: fit the model again")
+            if found.is_duration != column.is_duration:
+                raise ValueError(f"{place} has changed between plain numbers and durations: fit the model again")
             if gone := set(column.levels) - set(found.levels):
                 raise ValueError(f"{place} lacks the model's level '{min(gone)}': fit the model again")
             if (new := set(found.levels) - set(column.levels)) and term.names_level(column, OTHER):

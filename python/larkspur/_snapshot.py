@@ -6,6 +6,7 @@ from functools import wraps
 from typing import TYPE_CHECKING, ParamSpec, TypeVar
 
 from . import errors
+from ._selection import Selection
 from .catalog import Dataset
 from .job import Result
 
@@ -41,6 +42,13 @@ class Snapshot:
         self.catalog = client.datasets()
         self._client = client
         self._versions = _versions(self.catalog, self.catalog)
+
+    def select(self, dataset: str, where: str | None) -> Selection:
+        """The catalog lacks a dataset that a site withholds. The plan of a script that reads it raises that site's refusal."""
+        if isinstance(dataset, str) and dataset not in self.catalog:
+            with suppress(errors.ScriptError):
+                self._client.explain("print(nrow(read($dataset)))", {"dataset": dataset})
+        return Selection(self.catalog, dataset, where)
 
     def run(
         self,

@@ -3,12 +3,18 @@
 import json
 import re
 import unicodedata
+from contextlib import suppress
+from datetime import UTC, datetime, time
+from typing import Any, SupportsFloat
+
+import numpy as np
 from importlib.resources import files
 
 from .catalog import Column
 
 _TABLE: dict[str, list[str]] = json.loads(files(__package__).joinpath("cells.json").read_bytes())
 
+OTHER = "(other)"
 MISSING_CELLS = frozenset(_TABLE["missing"])
 MISSING_UNLESS_TEXT = frozenset(_TABLE["missing_unless_text"])
 YES = frozenset([*_TABLE["yes"], "true", "1", "1.0"])
@@ -35,3 +41,43 @@ def levels_by_text(column: Column) -> dict[str, str]:
     # pandas writes whole numbers as 1.0 once one of them is missing.
     floats = {f"{level}.0": level for level in levels if re.fullmatch("-?[0-9]+", level)}
     return floats | {spelling(level): level for level in reversed(levels)} | {level: level for level in levels}
+
+
+def levels_by_typed_text(column: Column) -> dict[str, list[str]]:
+    """A reader that guesses types makes the number 501 of the level 00501, and does the like with flags, dates and times.
+
+    This gives the levels that such a cell may have been, by DuckDB's or SQLite's text of it.
+    """
+    found: dict[str, list[str]] = {}
+    levels = list(map(stripped, column.levels))
+    for level in levels:
+        for text in dict.fromkeys(_typed_texts(level)):
+            found.setdefault(text, []).append(level)
+    # SQLite, and pandas beside a gap, hold a flag as a number.
+    flags = [level for level in levels if level.lower() in YES | NO]
+    if len(flags) == len(set(levels) - {OTHER}) or {"true", "false"} & set(map(str.lower, flags)):
+        for flag, digit in ("true", "1"), ("false", "0"):
+            if flag in found and digit not in found:
+                found[digit] = found[f"{digit}.0"] = found[flag]
+    return found
+
+
+def typed_text(cell: Any) -> str:
+    """Of a flag, a number, a date or a time, as `levels_by_typed_text` has it."""
+    if isinstance(cell, bool | np.bool_):
+        return str(cell).lower()
+    if isinstance(cell, datetime) and cell.tzinfo:
+        return str(cell.astimezone(UTC).replace(tzinfo=None))
+    return repr(float(cell)) if isinstance(cell, SupportsFloat) else str(cell)
+
+
+def _typed_texts(level: str) -> list[str]:
+    texts = [str(level.lower() in YES).lower()] if level.lower() in YES | NO else []
+    with suppress(ValueError):
+        if re.match("[0-9]{4}[-/][0-9]{2}[-/][0-9]{2}", level):
+            moment = typed_text(datetime.fromisoformat(level.replace("/", "-")))
+            return [moment, moment.removesuffix(" 00:00:00")]
+        if re.fullmatch("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?", level):
+            return [str(time.fromisoformat(level if level[2] == ":" else f"0{level}"))]
+        texts += [repr(float(level)), repr(float(level)).removesuffix(".0")]
+    return texts

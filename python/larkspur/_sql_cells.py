@@ -1,14 +1,24 @@
 """Reads a raw column in SQL as `_coding` reads it in Python: as a number, or as a level's name. NULL is a missing cell."""
 
 import math
-import re
 from collections.abc import Callable, Iterable
 from itertools import permutations, product
 from typing import NamedTuple
 from unicodedata import normalize
 
-from ._coding import OTHER
-from ._spelling import BLANKS, INVISIBLE, MISSING_CELLS, MISSING_UNLESS_TEXT, NO, SPACES, YES, levels_by_text, stripped
+from ._spelling import (
+    BLANKS,
+    INVISIBLE,
+    MISSING_CELLS,
+    MISSING_UNLESS_TEXT,
+    NO,
+    OTHER,
+    SPACES,
+    YES,
+    levels_by_text,
+    levels_by_typed_text,
+    stripped,
+)
 from .catalog import Column
 
 DIALECTS = ("duckdb", "sqlite")
@@ -36,7 +46,8 @@ class CellReader:
     def read(self, column: Column, raw: str) -> Reading:
         text = self._define(f"trim({self._text(column, raw)}, {self._characters(BLANKS)})", [])
         if column.kind == "text":
-            return self._level(column, text, typed=self._define(f"typeof({raw}) NOT IN ('text', 'VARCHAR')", []))
+            typed = f"upper(typeof({raw})) NOT IN ('TEXT', 'VARCHAR', 'BLOB', 'UUID') AND typeof({raw}) NOT LIKE 'ENUM%'"
+            return self._level(column, text, typed=self._define(typed, []))
         word = f"lower({text})"
         gap = self._define(f"{text} IS NULL OR {among(word, MISSING_CELLS)} OR {among(text, MISSING_UNLESS_TEXT)}", [text])
         if column.kind == "boolean":
@@ -56,8 +67,9 @@ class CellReader:
         if self._is_sqlite:
             return text
         ticks, day = f"epoch_us(CAST({text} AS INTERVAL))", 86_400_000_000
+        elapsed = f"CAST({ticks} // {day} + {ticks} % {day} / {day} AS TEXT)"
         cases = [
-            f"WHEN typeof({raw}) = 'INTERVAL' THEN CAST({ticks} // {day} + {ticks} % {day} / {day} AS TEXT)",
+            *[f"WHEN typeof({raw}) = 'INTERVAL' THEN {elapsed}"] * column.is_duration,
             f"WHEN typeof({raw}) = 'BLOB' THEN decode(CAST({text} AS BLOB))",
             f"WHEN typeof({raw}) NOT LIKE 'DECIMAL%' OR {text} NOT LIKE '%.%' THEN {text}",
             f"WHEN regexp_matches({text}, '[0-9][.]0*$') THEN split_part({text}, '.', 1)",
@@ -94,19 +106,20 @@ class CellReader:
         """The empty text stands for a level that the model never saw.
 
         A cell that is `typed`, and so no text, may be the number 501 for the level 00501, or a flag for the level True.
+        It cannot be read if it may have been two levels, or if no level is of such a type.
         """
         levels, spelled = list(map(stripped, column.levels)), self._spelling(text)
-        read_as: dict[tuple[str, ...], list[str]] = {}
-        for level in filter(_typed_texts, levels):
-            read_as.setdefault(_typed_texts(level), []).append(level)
-        cases = [f"WHEN {typed} AND {among(text, texts)} THEN {string(own[0])}" for texts, own in read_as.items()]
+        read_as = levels_by_typed_text(column)
+        cases = [f"WHEN {typed} AND {text} = {string(one)} THEN {string(own[0])}" for one, own in read_as.items()]
         cases += [f"WHEN {among(one, levels)} THEN {one}" for one in (text, spelled)]
         for known, level in levels_by_text(column).items():
             if forms := (_accent_forms(known) if self._is_sqlite else {known}) - {level}:
                 cases.append(f"WHEN {among(spelled, forms)} THEN {string(level)}")
         cases.append(f"WHEN {text} IS NULL OR {among(f'lower({spelled})', MISSING_CELLS)} THEN NULL")
         value = self._define(case([*cases, f"ELSE {string(OTHER if OTHER in levels else '')}"]), [spelled])
-        doubtful = [one for texts, own in read_as.items() if len(own) > 1 for one in texts]
+        if not read_as:
+            return Reading(value, [self._define(f"{value} IS NULL OR NOT {typed} OR {among(text, levels)}", [value])])
+        doubtful = [one for one, own in read_as.items() if len(own) > 1]
         if not doubtful:
             return Reading(value, [])
         return Reading(value, [self._define(f"{text} IS NULL OR NOT ({typed} AND {among(text, doubtful)})", [text])])
@@ -149,18 +162,6 @@ def _accent_forms(text: str) -> set[str]:
     if math.prod(map(len, letters)) > MOST_FORMS:
         return {text, normalize("NFD", text)}
     return set(map("".join, product(*letters)))
-
-
-def _typed_texts(level: str) -> tuple[str, ...]:
-    """The texts of the flag, the time or the number for which a level may have been taken."""
-    if level.lower() in ("false", "true"):
-        return level.lower(), str(int(level.lower() in YES))
-    if re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", level):
-        return (f"{level} 00:00:00",)
-    try:
-        return repr(float(level)), repr(float(level)).removesuffix(".0")
-    except ValueError:
-        return ()
 
 
 def case(lines: Iterable[str]) -> str:

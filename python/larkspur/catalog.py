@@ -24,6 +24,8 @@ class Column:
     name: str
     kind: str = "number"
     levels: Sequence[str] = ()
+    is_duration: bool = False
+    """Whether its numbers are elapsed days."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -43,6 +45,7 @@ class Dataset:
         ]
         schema = {name: Column(name) for name in reply["columns"]}
         schema |= {c["name"]: Column(c["name"], c["kind"], tuple(c.get("levels", ()))) for c in reply.get("schema", [])}
+        schema |= {name: Column(name, is_duration=True) for name in reply.get("durations", [])}
         return Dataset(reply["name"], reply["rows"], reply["columns"], holdings, reply.get("same_keys_as", []), schema)
 
     def position(self, column: str) -> int:

@@ -10,7 +10,7 @@ from . import _arguments, errors
 from ._labels import table
 from ._library import side_by_side
 from ._linear_model import LinearModel
-from ._selection import Columns, Selection
+from ._selection import Columns
 from ._snapshot import Snapshot, restarting
 from .client import Client, connect
 from .model_selection import measures_of, unfitted
@@ -48,7 +48,7 @@ def leave_one_lender_out(
     """Bins, fits and validates a copy of the model on all the lenders, and then without each of them."""
     client = unfitted(model).client or connect()
     snapshot = Snapshot(client)
-    selection = Selection(snapshot.catalog, X, where)
+    selection = snapshot.select(X, where)
     holders = [selection.sites(variable) for variable in [selection.variable(y), *selection.variables(columns, but=[y])]]
     lenders = sorted(sorted(holders, key=len)[-1])
     if len(lenders) < 2 or selection.holdings != selection.dataset.federation_map:

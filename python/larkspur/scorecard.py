@@ -10,9 +10,10 @@ import numpy as np
 
 from . import _arguments
 from ._bins import Bin
-from ._coding import MISSING, OTHER, edge_text
+from ._coding import MISSING, edge_text
 from ._encoders import Binned, Encoder, Numeric, contribution
 from ._labels import Matrix, table
+from ._spelling import OTHER
 from ._sql import Query
 
 if TYPE_CHECKING:

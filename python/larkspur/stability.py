@@ -65,8 +65,8 @@ def cohorts(
     is_same = actual_dataset in (None, dataset)
     if expected == actual and is_same:
         raise ValueError("give two cohorts to compare, as in expected='year < 2020', actual='year >= 2020'")
-    call, before = Call(snapshot, dataset), Selection(snapshot.catalog, dataset, expected)
-    after = Selection(snapshot.catalog, actual_dataset or dataset, actual)
+    call, before = Call(snapshot, dataset), snapshot.select(dataset, expected)
+    after = snapshot.select(actual_dataset or dataset, actual)
     args = {"expected": before.cohort(), "actual": after.cohort(qualified=not is_same), **bin_arguments(bins)}
     call.selection.datasets_read |= {after.dataset.name, *before.datasets_read, *after.datasets_read}
     return call, None if is_same else after, args

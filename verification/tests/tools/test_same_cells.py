@@ -1,8 +1,10 @@
 """The same cells go through a site's reader, through Python and through both SQL engines, and get the same scores."""
 
 import csv
+import datetime
 import json
 import unicodedata
+from subprocess import CalledProcessError
 
 import larkspur
 import numpy as np
@@ -38,6 +40,13 @@ CELLS = {
         *(f"2023-01-31{t}00:30:00{zone}" for t in "T " for zone in ("Z", "+02", "+02:00", "-0530", ".5-11:00")),
     ],
 }
+GUESSED = {
+    "records": ["yes", "no"],
+    "sex": ["F", "M"],
+    "opens": ["9:00", "17:30", "never"],
+    "intake": ["2021/01/01", *"ABCDEGH"],
+    "home": ["own", "rent"],
+}
 both = pytest.mark.parametrize("dialect", ["duckdb", "sqlite"])
 
 
@@ -49,7 +58,13 @@ def client(tmp_path_factory):
     loans["issued"] = pd.Timestamp("2023-01-01") + pd.to_timedelta(random.integers(0, 60, rows), "D")
     loans = loans.mask(random.random(loans.shape) < 0.1).assign(margin=random.normal(size=rows))
     loans["branch"] = random.choice(["1", "20", "0.5", "2023-01-31", *"ABCDEFGH"], rows)
-    with cluster_of(tmp_path_factory.mktemp("cells"), {"north": loans}, ANY_SCRIPT) as cluster:
+    for name, levels in GUESSED.items():
+        loans[name] = random.choice(levels, rows)
+    loans["late"] = random.integers(0, 500, rows)
+    folder = tmp_path_factory.mktemp("cells")
+    (folder / "data/north").mkdir(parents=True)
+    (folder / "data/north/loans.format.json").write_text('{"units": {"late": "elapsed days"}}')
+    with cluster_of(folder, {"north": loans}, ANY_SCRIPT) as cluster:
         yield larkspur.connect(cluster.folder)
 
 
@@ -114,20 +129,28 @@ def test_so_does_one_of_16_bits(client):
 
 
 def test_a_duration_is_read_in_days(client):
-    model, days = fitted(client, "rate"), [400, -1.25, 0, np.nan]
-    scores, elapsed = model.predict({"rate": days}), pd.Series(pd.to_timedelta(days, "D"))
+    model, days = fitted(client, "late"), [400, -1.25, 0, np.nan]
+    scores, elapsed = model.predict({"late": days}), pd.Series(pd.to_timedelta(days, "D"))
     ticks = elapsed.to_numpy("timedelta64[ns]")
     forms = [elapsed, list(elapsed), ticks.astype("timedelta64[s]"), np.array(list(ticks), dtype=object)]
     for cells in *forms, np.ma.masked_where(np.isnan(days), ticks):
-        assert_array_equal(model.predict({"rate": cells}), scores)
+        assert_array_equal(model.predict({"late": cells}), scores)
     assert_allclose(in_sql(model, "duckdb", ["400 days", "-30 hours", "0 days", None], "INTERVAL"), scores, rtol=1e-12)
+
+
+def test_a_duration_is_refused_where_the_lenders_have_plain_numbers(client):
+    model = fitted(client, "rate")
+    with pytest.raises(ValueError, match="'rate' holds durations"):
+        model.predict({"rate": pd.Series(pd.to_timedelta([400], "D"))})
+    with pytest.raises(CalledProcessError):
+        in_sql(model, "duckdb", ["400 days"], "INTERVAL")
 
 
 @known_issue("C23: DuckDB reads Arrow's durations from Parquet as plain ticks", symptom="ticks were scored as days")
 def test_a_durations_ticks_are_not_scored_as_days(client):
-    model = fitted(client, "rate")
+    model = fitted(client, "late")
     [score] = in_sql(model, "duckdb", [pd.Timedelta(days=400).value], "BIGINT")
-    assert np.isnan(score) or score == pytest.approx(model.predict({"rate": [400]})[0]), "ticks were scored as days"
+    assert np.isnan(score) or score == pytest.approx(model.predict({"late": [400]})[0]), "ticks were scored as days"
 
 
 def test_a_period_is_read_as_its_first_day(client):
@@ -148,6 +171,29 @@ def test_a_level_may_be_stored_as_another_type_than_text(client, name, kind, cel
     assert_allclose(in_sql(model, "duckdb", cells, kind), model.predict({name: levels}), rtol=0, atol=1e-12)
 
 
+@pytest.mark.parametrize(
+    ("name", "kind", "cells"),
+    [
+        ("records", "BOOLEAN", [True, False]),
+        ("sex", "BOOLEAN", [False]),
+        ("opens", "TIME", [datetime.time(9), datetime.time(17, 30)]),
+        ("intake", "DATE", [datetime.date(2021, 1, 1)]),
+    ],
+)
+def test_a_level_is_found_after_a_reader_has_guessed_its_type(client, name, kind, cells):
+    model = fitted(client, name)
+    scores = model.predict({name: GUESSED[name][: len(cells)]})
+    assert_array_equal(model.predict({name: cells}), scores)
+    assert_allclose(in_sql(model, "duckdb", cells, kind), scores, rtol=0, atol=1e-12)
+
+
+def test_a_flag_that_is_held_as_a_number_finds_its_level(client):
+    model = fitted(client, "records")
+    scores = model.predict({"records": ["yes", "no", None]})
+    assert_array_equal(model.predict({"records": [1.0, 0.0, np.nan]}), scores)
+    assert_allclose(in_sql(model, "sqlite", [True, False]), scores[:2], rtol=0, atol=1e-12)
+
+
 def test_the_zone_of_a_session_moves_no_time(client):
     model, times = fitted(client, "issued"), pd.date_range("2023-03-20", periods=12, tz="America/New_York")
     scores = model.predict({"issued": times.tz_convert("UTC").tz_localize(None)})
@@ -159,6 +205,8 @@ def test_the_zone_of_a_session_moves_no_time(client):
     ("dialect", "name", "cells"),
     [
         ("duckdb", "paid", ["maybe", "2"]),
+        ("duckdb", "home", [26, 1]),
+        ("sqlite", "home", [26, 1]),
         ("sqlite", "paid", [2, -1]),
         ("sqlite", "rate", ["high", "0,8"]),
         ("sqlite", "issued", ["soon", "now", "12:30", "19388", "2023-02-31", "01/02/2023"]),

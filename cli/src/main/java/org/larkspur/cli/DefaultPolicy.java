@@ -1,5 +1,6 @@
 package org.larkspur.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -28,7 +29,12 @@ public final class DefaultPolicy {
 
     /** Must come before the site is handed any file, so that no job finds the file's rows under the open policy. */
     static void closeBeforePublishing(Path file, PrintWriter notices) throws IOException {
-        SitePolicy policy = SitePolicy.read(file);
+        SitePolicy policy;
+        try {
+            policy = SitePolicy.read(file);
+        } catch (JsonProcessingException e) {
+            throw new IOException(file + " cannot be read, so nothing was published: " + e.getOriginalMessage(), e);
+        }
         Set<String> scripts = new HashSet<>(policy.scripts());
         if (scripts.remove(SitePolicy.ANY_WHILE_GENERATED)) {
             policy.withScripts(scripts).write(file);

@@ -20,6 +20,14 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
         return holdings.getFirst().schema();
     }
 
+    /** The columns whose numbers are elapsed days. */
+    public List<String> durations() {
+        return schema().names().stream()
+                .filter(name -> Currencies.DURATION.equals(
+                        holdings.getFirst().currencies().get(name)))
+                .toList();
+    }
+
     /** Whether it can be joined to another dataset. */
     public boolean hasKeys() {
         for (int i = 0; i < holdings.size(); i++) {

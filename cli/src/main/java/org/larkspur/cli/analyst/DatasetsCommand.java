@@ -35,7 +35,8 @@ public final class DatasetsCommand extends Subcommand {
                     .valueStream()
                     .filter(candidate -> candidate.path("name").asText().equals(name))
                     .findAny()
-                    .orElseThrow(() -> new CommandFailure("there is no dataset named " + name));
+                    .orElseThrow(
+                            () -> new CommandFailure("there is no dataset named " + name + ", or a site withholds it"));
             printing.print(dataset, columns(dataset) + "\n\n" + federationMap(dataset));
         }
     }

@@ -29,6 +29,7 @@ final class ConsortiumRoutes {
             long rows,
             List<String> columns,
             List<Column> schema,
+            List<String> durations,
             List<Range> federationMap,
             List<String> sameKeysAs) {}
 
@@ -182,6 +183,7 @@ final class ConsortiumRoutes {
                 map.rows(),
                 map.schema().names(),
                 map.schema().columns(),
+                map.durations(),
                 ranges,
                 sameKeys);
     }
