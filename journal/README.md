@@ -923,3 +923,6 @@ One entry for each bug, under its id.
 | [2818](2818-C30-yes-and-no-were-unseen-levels.md) | C30: `yes` and `no` were scored as unseen levels |
 | [2819](2819-C31-days-met-a-model-of-ticks.md) | C31: Days met a model that was fitted on ticks |
 | [2820](2820-M20-a-withheld-dataset-did-not-exist.md) | M20: Python said that a withheld dataset does not exist |
+| [2821](2821-C32-a-lender-without-the-cohort-set-its-bins.md) | C32: A lender with no row of a cohort set the size of its bins |
+| [2822](2822-T50-a-flipped-seal-kept-a-site-down.md) | T50: A flipped bit in one seal kept a site down |
+| [2823](2823-M21-repeats-of-a-cancelled-job.md) | M21: Repeats of a cancelled job |

@@ -231,7 +231,11 @@ class Expressions(ABC):
     def function(self, shape: Shape, depth: int) -> str:
         expression, name = self.of(shape, depth + 1), self.draft.fresh("f")
         arguments = self.draft.variables_in(expression)
-        typed = lambda text: "Matrix[Double]" if np.ndim(self.draft.value(text)) else "Double"
+
+        def typed(text: str) -> str:
+            value = self.draft.value(text)
+            return "list[unknown]" if isinstance(value, list) else "Matrix[Double]" if np.ndim(value) else "Double"
+
         parameters = ", ".join(f"{typed(each)} {each}" for each in arguments)
         self.draft.declare(f"{name} = function({parameters}) return ({typed(expression)} r) {{ r = {expression} }}")
         by_name = [f"{each}={each}" for each in reversed(arguments)]

@@ -75,7 +75,8 @@ def _constants(tree: Node) -> dict[str, Node]:
         interpreter.run(tree)
     except Undefined:
         return {}
-    small = {name: value for name, value in interpreter.variables.items() if 0 < np.size(value) <= 24}
+    numbers = {name: value for name, value in interpreter.variables.items() if not isinstance(value, list)}
+    small = {name: value for name, value in numbers.items() if 0 < np.size(value) <= 24}
     return {
         name: parse_expression(literal_matrix(value, 17) if np.ndim(value) else literal(value, 17))
         for name, value in small.items()

@@ -24,9 +24,6 @@ record RepeatRoute(Jobs jobs, Sites sites) {
         if (!first.job().hasEnded()) {
             throw Rejection.notEnded();
         }
-        if (first.report().error() != null && first.report().error().code().equals(ErrorCode.CANCELLED.name())) {
-            requireCurrent(first.report().versions());
-        }
         JobRequest request = jobs.documents().request(id);
         Submission asked = request.submission();
         if (asked.repeats() == null) {
@@ -36,6 +33,11 @@ record RepeatRoute(Jobs jobs, Sites sites) {
             Repeat repeat = new Repeat(
                     id.name(), first.report().versions(), first.report().datasets());
             asked = new Submission(analyst, asked.script(), asked.args(), asked.sites(), repeat);
+        }
+        boolean wasCancelled =
+                first.report().error() != null && first.report().error().code().equals(ErrorCode.CANCELLED.name());
+        if (wasCancelled && !jobs.wasAccepted(analyst, requestId)) {
+            requireCurrent(asked.repeats().versions());
         }
         JobRoutes.accepted(http, jobs.submit(new JobRequest(asked, request.options()), requestId));
     }

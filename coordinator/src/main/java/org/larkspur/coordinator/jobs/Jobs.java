@@ -109,6 +109,12 @@ public final class Jobs implements Leadership, AutoCloseable {
         return inFlight.submit(request, requestId, () -> accept(request, requestId));
     }
 
+    /** @param requestId may be null */
+    public boolean wasAccepted(AnalystId analyst, String requestId) {
+        checkLead();
+        return ledger.requested(analyst, requestId).isPresent();
+    }
+
     private JobId accept(JobRequest request, String requestId) throws IOException, InterruptedException {
         AnalystId analyst = request.submission().analyst();
         Dispatcher leading = leading();

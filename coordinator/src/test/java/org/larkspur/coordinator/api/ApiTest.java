@@ -243,10 +243,14 @@ class ApiTest {
         await().until(() -> ada.job(held).path("versions").has("lender-01"));
         ada.delete("/v1/jobs/" + held);
         String done = ada.complete(1, 1);
-        assertThat(ada.post("/v1/jobs/" + held + "/repeat", "").status()).isEqualTo(202);
+        String once = "/v1/jobs/" + held + "/repeat?request_id=once";
+        String repeat = ada.post(once, "").json().get("id").asText();
+        ada.delete("/v1/jobs/" + repeat);
 
         cluster.letTheLenderPublish();
 
+        assertThat(ada.post(once, "").json().path("id").asText()).isEqualTo(repeat);
+        assertThat(ada.post("/v1/jobs/" + repeat + "/repeat", "").errorCode()).isEqualTo("VERSION_UNAVAILABLE");
         assertThat(ada.post("/v1/jobs/" + held + "/repeat", "").errorCode()).isEqualTo("VERSION_UNAVAILABLE");
         assertThat(ada.post("/v1/jobs/" + done + "/repeat", "").status()).isEqualTo(202);
     }

@@ -252,7 +252,10 @@ public final class BoundaryLog implements AutoCloseable {
                 written.stream().mapToLong(LogHead::seq).max().orElse(0));
         for (LogHead line : written) {
             if (!holds(line, found)) {
-                throw lossOf(line);
+                if (written.stream().noneMatch(other -> other.resembles(line) && holds(other, found))) {
+                    throw lossOf(line);
+                }
+                reconciliation.setAsideSealOf(line);
             }
         }
         for (LogHead line : reconciliation.wantedLines()) {

@@ -95,6 +95,14 @@ final class Reconciliation {
         return headsIn(first.seal(), second.seal());
     }
 
+    void setAsideSealOf(LogHead damaged) throws IOException {
+        for (Path seal : List.of(first.seal(), second.seal())) {
+            if (headsIn(seal).contains(damaged)) {
+                replace(seal, contentOf(seal), new byte[0]);
+            }
+        }
+    }
+
     /** Lines that must be in the log itself, since they cannot have been archived. */
     List<LogHead> wantedLines() throws IOException {
         return headsIn(first.wantedLine(), second.wantedLine());

@@ -450,6 +450,23 @@ class BoundaryLogTest {
         assertThat(first).isDirectoryContaining("glob:**head.seal.damaged-*");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-8, 0, 8})
+    void aSealWithAChangedDigitIsSetAsideIfTheOtherFitsTheLog(int lines) throws Exception {
+        LogHead head = crashAfter(20);
+        open().close();
+        String hash = lines != 0
+                ? head.hash()
+                : (head.hash().startsWith("0") ? "1" : "0") + head.hash().substring(1);
+        Files.writeString(
+                new LogFolder(first).seal(), "{\"seq\": %d, \"hash\": \"%s\"}".formatted(head.seq() + lines, hash));
+        try (BoundaryLog log = open()) {
+            assertThat(log.head()).isEqualTo(head);
+            assertWhole(head.seq());
+        }
+        assertThat(first).isDirectoryContaining("glob:**head.seal.damaged-*");
+    }
+
     @Test
     void aRecordedLossAnswersEveryEarlierAnchorAndFailsEveryLaterAudit() throws Exception {
         LogHead anchor = crashAfter(20);
