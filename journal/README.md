@@ -916,3 +916,4 @@ One entry for each bug, under its id.
 | [2811](2811-C21-a-fit-without-a-hessian-is-refused.md) | C21: A penalized fit without a Hessian is refused |
 | [2812](2812-C22-a-quantile-without-one-lender.md) | C22: A quantile was taken from the other lenders' rows |
 | [2813](2813-a-second-reading-of-the-new-scenarios.md) | A second reading of the scenarios `restore` and `site-list` |
+| [3700](3700-E10-an-argument-that-was-taken-for-a-code.md) | E10: an argument that was taken for a level's code |

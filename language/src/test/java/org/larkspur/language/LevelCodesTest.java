@@ -188,10 +188,56 @@ class LevelCodesTest {
                 .hasMessageContaining("compared with a number");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r = h == $two",
+                "r = h != ifdef($other, 2)",
+                "v = 2; r = h == v",
+                "v = $two; for (i in 1:2) r = v == h",
+                "f = function(Matrix[Double] c, Double v) return (Matrix[Double] is) { is = c == v }; r = f(h, $two)",
+                "v = list($two, 3); r = h == as.scalar(v[1])",
+                "r = ppred(h, 2, '==')",
+                "r = contains(target = h, pattern = $two)",
+                "r = is.na(replace(target = h, pattern = $two, replacement = NaN))"
+            })
+    void norIsOneThatComesByAnArgumentOrAVariable(String statements) {
+        assertThatThrownBy(() -> onLevels(statements, "1 year", "10+ years", "2 years"))
+                .hasMessageContaining("compared with a number");
+    }
+
     @Test
-    void aLoopCountsTheCodesOfSuchLevels() {
-        Progress.Finished counted =
-                onLevels("r = 0; for (k in 1:3) r = r + (h == k)", "1 year", "10+ years", "2 years");
+    void aLevelSpellsANumberAfterZerosToo() {
+        assertThatThrownBy(() -> onLevels("r = h == $two", "00", "01", "02"))
+                .hasMessageContaining("compared with a number");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"h == TRUE", "$yes != h"})
+    void aTruthValueIsNotTakenForTheFirstCode(String test) {
+        assertThatThrownBy(() -> onLevels("r = " + test, "false", "true", "unknown"))
+                .hasMessageContaining("compared with a truth value");
+    }
+
+    @Test
+    void anArgumentFindsItsLevelByNameOrByItsOwnCode() {
+        Progress.Finished second = onLevels("r = h + 0 == 2", "a", "b", "c");
+
+        SmallConsortium.assertSameOutputs(onLevels("r = h == $text", "1", "36", "60"), second);
+        SmallConsortium.assertSameOutputs(onLevels("r = h == $two", "01", "02", "03"), second);
+        SmallConsortium.assertSameOutputs(onLevels("r = h == $two", "a", "b", "c"), second);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for (k in 1:3) r = r + (h == k)",
+                "k = 1; while (k <= 3) { r = r + (h == k); k = k + 1 }",
+                "f = function(Matrix[Double] c, Integer k) return (Matrix[Double] is) { is = c == k };"
+                        + " for (k in 1:3) r = r + f(h, k)"
+            })
+    void aLoopCountsTheCodesOfSuchLevels(String loop) {
+        Progress.Finished counted = onLevels("r = 0; " + loop, "10+ years", "1 year", "2 years");
 
         SmallConsortium.assertSameOutputs(counted, writing("n").runOn(Map.of(), SmallConsortium.POOLED));
     }
@@ -228,7 +274,8 @@ class LevelCodesTest {
 
     private static Progress.Finished onLevels(String statements, String... levels) {
         Script script = Script.compile(OPENING + statements + "; write(sum(r), 'r')");
-        return SmallConsortium.run(script.start(Map.of(), withText(levels), Rounding.NONE))
+        Map<String, Object> args = Map.of("two", 2L, "yes", true, "text", "36");
+        return SmallConsortium.run(script.start(args, withText(levels), Rounding.NONE))
                 .result();
     }
 

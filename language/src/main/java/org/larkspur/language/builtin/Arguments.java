@@ -33,6 +33,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
+import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Value;
 
 /** What each {@code $name} of one run stands for: the argument as it was given, or what its declared type makes of it. */
@@ -89,7 +90,7 @@ public final class Arguments {
         }
         return typed.containsKey(name)
                 ? Optional.of(typed.get(name).get())
-                : Optional.ofNullable(given.get(name)).map(Value::of);
+                : Optional.ofNullable(given.get(name)).map(value -> Value.of(value, Lazy.Given.AS_AN_ARGUMENT));
     }
 
     private Map<String, Supplier<Value>> bind(Signature declared) {

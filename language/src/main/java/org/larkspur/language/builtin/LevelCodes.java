@@ -13,6 +13,7 @@ import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.FilledText;
 import org.larkspur.language.value.Items;
 import org.larkspur.language.value.Labels;
+import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Selection;
 import org.larkspur.language.value.Text;
 import org.larkspur.language.value.Value;
@@ -30,13 +31,13 @@ public final class LevelCodes {
 
     private static final int MOST_COLUMNS_IN_A_MESSAGE = 8;
     private static final Pattern NOT_DIGITS = Pattern.compile("\\D+");
+    private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=\\d)");
     private static final String IS_TEXT = " text, and the codes of the levels would be taken for numbers";
 
     /** How a number meets a text column. */
     private enum Use {
         /** The script tests that column alone for it, so it should be a code. */
         FOR_THE_COLUMN,
-        WRITTEN_FOR_THE_COLUMN,
         /** It meets columns of numbers too, as the sentinel 99 does, and should be no code. */
         BESIDE_NUMBERS,
         OTHER
@@ -131,19 +132,27 @@ public final class LevelCodes {
         boolean aimed = numbers.isScalar()
                 && !call.name().equals("replace")
                 && labels.only().or(labels.turned()::only).isPresent();
+        boolean chosen = written || isChosen(call, numbers);
         Use use = aimed
-                ? (written ? Use.WRITTEN_FOR_THE_COLUMN : Use.FOR_THE_COLUMN)
+                ? Use.FOR_THE_COLUMN
                 : numbers.size() == 1 && (mixesKinds(labels.cols()) || mixesKinds(labels.rows()))
                         ? Use.BESIDE_NUMBERS
                         : Use.OTHER;
         boolean eachMeetsAll =
                 (numbers.rows() == 1 && numbers.cols() == 1) || call.name().equals("outer");
         if (eachMeetsAll || numbers.rows() == 1) {
-            requireCodes(call, labels.cols(), numbers, use);
+            requireCodes(call, labels.cols(), numbers, use, chosen);
         }
         if (eachMeetsAll || numbers.cols() == 1) {
-            requireCodes(call, labels.rows(), numbers, use);
+            requireCodes(call, labels.rows(), numbers, use, chosen);
         }
+    }
+
+    /** Whether the analyst gave the number. In a loop, a variable that holds a number of the script's may be a counter at its start. */
+    private static boolean isChosen(Call call, Central number) {
+        return number.cells().isGiven(Lazy.Given.AS_AN_ARGUMENT)
+                || (number.cells().isGiven(Lazy.Given.IN_THE_SCRIPT)
+                        && call.graph().loopStep().isEmpty());
     }
 
     private static boolean mixesKinds(List<Column> columns) {
@@ -151,20 +160,24 @@ public final class LevelCodes {
     }
 
     /** A vector has either a number for each column, or several for one column. */
-    private static void requireCodes(Call call, List<Column> columns, Central vector, Use use) {
+    private static void requireCodes(Call call, List<Column> columns, Central vector, Use use, boolean chosen) {
         for (int at = 0; at < columns.size(); at++) {
             if (TextColumns.holdsCodes(columns.get(at))) {
                 double[] numbers = call.graph().need(vector).values();
+                if (use == Use.FOR_THE_COLUMN && vector.type() == Central.Type.BOOLEAN && numbers[0] != 0) {
+                    throw comparedWithTruth(columns.get(at));
+                }
                 requireCodes(
                         call,
                         columns.get(at),
                         numbers.length == columns.size() ? new double[] {numbers[at]} : numbers,
-                        use);
+                        use,
+                        chosen);
             }
         }
     }
 
-    private static void requireCodes(Call call, Column text, double[] numbers, Use use) {
+    private static void requireCodes(Call call, Column text, double[] numbers, Use use, boolean chosen) {
         String name = TextColumns.originOf(text);
         FilledText known = call.graph().filledText();
         boolean filled = TextColumns.hasLostLevels(text) || known.isFilled(text);
@@ -174,10 +187,10 @@ public final class LevelCodes {
                 numbers.length > 1 && IntStream.range(0, numbers.length).allMatch(at -> numbers[at] == at + 1);
         if (!levels.isEmpty()
                 && !countsTheCodes
-                && DoubleStream.of(numbers).anyMatch(number -> isMistaken(number, levels, filled, use))) {
+                && DoubleStream.of(numbers).anyMatch(number -> isMistaken(number, levels, filled, use, chosen))) {
             throw Errors.script(
                     "column '%s' is text, and is compared with a number".formatted(name),
-                    "Put the level in quotes. Its levels are %s. If you mean a level's position in the schema, write X[, \"%s\"] + 0."
+                    "Put the level in quotes, also in an argument. Its levels are %s. If you mean a level's position in the schema, write X[, \"%s\"] + 0."
                             .formatted(Naming.some(levels), name));
         }
     }
@@ -186,25 +199,30 @@ public final class LevelCodes {
      * A column that has been filled may hold any number, and most often 0 or the one after its last code. {@code X == 0} on a
      * whole table is meant for its numbers, and is rightly false in a text column unless a level is spelled so.
      */
-    private static boolean isMistaken(double number, List<String> levels, boolean filled, Use use) {
+    private static boolean isMistaken(double number, List<String> levels, boolean filled, Use use, boolean chosen) {
         String digits = number == Math.rint(number) ? Long.toString((long) number) : Double.toString(number);
         if (number >= 1 && number <= levels.size() && number == Math.rint(number)) {
             String own = levels.get((int) number - 1);
             return !own.equals(digits)
                     && (levels.contains(digits)
                             || use == Use.BESIDE_NUMBERS
-                            || (use == Use.WRITTEN_FOR_THE_COLUMN
-                                    && spell(levels, digits)
-                                    && !spell(List.of(own), digits)));
-        } else if (levels.contains(digits)
-                || (!filled && (use == Use.FOR_THE_COLUMN || use == Use.WRITTEN_FOR_THE_COLUMN))) {
+                            || (chosen && spell(levels, digits) && !spell(List.of(own), digits)));
+        } else if (levels.contains(digits) || (!filled && use == Use.FOR_THE_COLUMN)) {
             return !Double.isNaN(number);
         }
         return number > levels.size() + 1 && spell(levels, digits);
     }
 
     private static boolean spell(List<String> levels, String digits) {
-        return levels.stream().flatMap(NOT_DIGITS::splitAsStream).anyMatch(digits::equals);
+        return levels.stream()
+                .flatMap(NOT_DIGITS::splitAsStream)
+                .anyMatch(part -> LEADING_ZEROS.matcher(part).replaceFirst("").equals(digits));
+    }
+
+    private static LarkspurException comparedWithTruth(Column text) {
+        return Errors.script(
+                "column '%s' is text, and is compared with a truth value".formatted(TextColumns.originOf(text)),
+                "Put the level in quotes, as in \"true\". On a command line, write 'name=\"true\"'.");
     }
 
     /** {@code removeEmpty(target=diag(mask), margin="rows") %*% X}. A short pooled run writes that factor out. */

@@ -17,6 +17,7 @@ import org.larkspur.language.syntax.Definition;
 import org.larkspur.language.syntax.Expr;
 import org.larkspur.language.syntax.Statement;
 import org.larkspur.language.value.Errors;
+import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Value;
 
 /** Compiles one function, or the main body. */
@@ -172,7 +173,7 @@ final class RoutineCompiler {
 
     private static Value constant(Object literal, int line) {
         try {
-            return Value.of(literal);
+            return Value.of(literal, Lazy.Given.IN_THE_SCRIPT);
         } catch (LarkspurException failure) {
             throw failure.at(line);
         }

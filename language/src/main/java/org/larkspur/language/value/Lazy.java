@@ -30,6 +30,12 @@ public final class Lazy<T> {
         AGGREGATE
     }
 
+    /** Where a number comes from that no step has computed. */
+    public enum Given {
+        IN_THE_SCRIPT,
+        AS_AN_ARGUMENT
+    }
+
     final Kind kind;
     final int line;
     Lazy<?>[] inputs;
@@ -38,6 +44,9 @@ public final class Lazy<T> {
     T value;
     LarkspurException failure;
     boolean restsOnPlaceholder;
+
+    /** Null if it was computed. */
+    Given given;
 
     /** Whether its recipe looks for itself at which of its inputs have failed. */
     boolean outlivesInputs;
@@ -129,6 +138,10 @@ public final class Lazy<T> {
     /** Whether it is pending or has failed. */
     boolean isInDoubt() {
         return state == State.PENDING || state == State.FAILED;
+    }
+
+    public boolean isGiven(Given how) {
+        return given == how;
     }
 
     public int trips() {

@@ -11,6 +11,14 @@ public sealed interface Value permits Central, Text, Tall, Positions, Diagonal, 
     String description();
 
     /** @param constant a Long, a Double, a Boolean or a String */
+    static Value of(Object constant, Lazy.Given how) {
+        Value value = of(constant);
+        if (value instanceof Central number) {
+            number.cells().given = how;
+        }
+        return value;
+    }
+
     static Value of(Object constant) {
         return switch (constant) {
             case Long whole
