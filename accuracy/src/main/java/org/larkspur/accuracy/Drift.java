@@ -18,7 +18,7 @@ final class Drift {
     private static final double MARGIN_IF_AMPLIFIED = 300;
 
     /** The default tolerance. Estimates within it are stated as they are. */
-    private static final double PLAIN_ROUNDING = 1e-9;
+    static final double PLAIN_ROUNDING = 1e-9;
 
     private static final String HINT =
             "Iterate to convergence, standardize or regularize, take a smaller step, or accept more with 'tolerance'.";
@@ -74,7 +74,11 @@ final class Drift {
     private static double coarse(double drift, Progress.Output output) {
         double size = RelativeError.normOf(output.value());
         double apart = drift * size;
-        return Double.isFinite(apart) ? Math.scalb(1.0, (Math.getExponent(apart) & ~1) + 2) / size : drift;
+        return Double.isFinite(apart) ? coarse(apart) / size : drift;
+    }
+
+    static double coarse(double apart) {
+        return Math.scalb(1.0, (Math.getExponent(apart) & ~1) + 2);
     }
 
     /** A perturbed run failed where the script's own did not. */

@@ -134,8 +134,9 @@ final class RangeVerification {
         AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
                 ? objection(tolerance).orElse(verdict)
                 : verdict;
-        Optional<AccuracyVerdict> proof =
-                reviewed instanceof AccuracyVerdict.Unstable ? proof(tolerance) : Optional.empty();
+        Optional<AccuracyVerdict> proof = reviewed instanceof AccuracyVerdict.Unstable unstable
+                ? proof(unstable.reason(), tolerance)
+                : Optional.empty();
         MemoryAccount.current().hold(this, 0);
         return new BothArms.Path(proof.orElse(reviewed), forks, operands, own.reordered(), proof.isPresent());
     }
@@ -315,7 +316,7 @@ final class RangeVerification {
                 .collect(Collectors.toSet());
     }
 
-    private Optional<AccuracyVerdict> proof(double tolerance) throws InterruptedException {
+    private Optional<AccuracyVerdict> proof(LarkspurException refusal, double tolerance) throws InterruptedException {
         Map<Lineage, Integer> levels = new HashMap<>();
         for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
             ClaimedRanges claims = new ClaimedRanges(history, tolerance, Map.copyOf(levels));
@@ -326,6 +327,10 @@ final class RangeVerification {
                 return Optional.empty();
             } catch (LarkspurException failure) {
                 LarkspurException _ = ifRounding(failure);
+                return Optional.empty();
+            }
+            if (SingleNumbers.isRefusal(refusal)
+                    && !(claims.hasExactWholeCells() && printsExactly(result, refusal.line()))) {
                 return Optional.empty();
             }
             Optional<Set<Lineage>> refused = refusedAmong(claims);
@@ -342,6 +347,10 @@ final class RangeVerification {
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean printsExactly(Progress.Finished replay, int line) {
+        return replay.figures().stream().noneMatch(printed -> printed.line() == line && printed.hasRange());
     }
 
     /** The aggregates whose claims the sites do not confirm. Empty if they could not be asked of one. */

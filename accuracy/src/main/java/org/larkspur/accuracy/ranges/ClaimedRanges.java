@@ -53,6 +53,7 @@ public final class ClaimedRanges implements RangeObserver {
     private final Map<Lineage, Lineage> names = new HashMap<>();
 
     private boolean hasLookalikes;
+    private boolean hasOpenWholeCell;
 
     /** @param levels of the aggregates whose claims the sites have refused */
     public ClaimedRanges(AggregateHistory history, double tolerance, Map<Lineage, Integer> levels) {
@@ -171,6 +172,15 @@ public final class ClaimedRanges implements RangeObserver {
             throw unproved();
         }
         errors.add(Math.max(error, Math.ulp(1.0)));
+        double[] cells = value.value().values();
+        hasOpenWholeCell |= IntStream.range(0, cells.length)
+                .anyMatch(cell -> cells[cell] == Math.rint(cells[cell])
+                        && value.full().get(cell).width() >= Math.max(1, tolerance * Math.abs(cells[cell])));
+    }
+
+    /** Whether no count or sign in an output may be another. */
+    public boolean hasExactWholeCells() {
+        return !hasOpenWholeCell;
     }
 
     private static LarkspurException unproved() {

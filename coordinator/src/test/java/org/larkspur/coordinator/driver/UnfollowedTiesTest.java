@@ -82,9 +82,16 @@ class UnfollowedTiesTest {
     }
 
     @Test
-    @KnownIssue(value = "K12: printed text is not checked", symptom = "to raise a throwable")
     void aPrintedValueThatRoundingDecidesIsRefused() {
         on(0).assertFails("print(sign(d)); B = mean(p)", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue(value = "K12: what a loop has iterated on is printed unchecked", symptom = "to raise a throwable")
+    void soIsOneThatALoopHasIteratedOn() {
+        on(0).assertFails(
+                        "z = 0.3 + mean(x); for (i in 1:200) z = 3.99 * z * (1 - z); print(z); B = mean(p)",
+                        ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     private static boolean isWrong(int book, String script) throws InterruptedException {

@@ -93,7 +93,9 @@ final class InputOutput {
         Text first = call.wording(call.optional("value").orElse(Text.of("")));
         call.graph()
                 .effects()
-                .print(call.further().isEmpty() ? first : ValueText.format(call.graph(), first, call.further()));
+                .print(
+                        call.further().isEmpty() ? first : ValueText.format(call.graph(), first, call.further()),
+                        call.graph().line());
     }
 
     private static Value toText(Call call) {

@@ -34,7 +34,7 @@ public final class Effects {
     private record Written(String name, Central value, int line, long charactersOfNames, long[] place) {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Printed(Lazy<String> line, long[] place) {}
+    private record Printed(Lazy<String> line, int lineOfScript, long[] place) {}
 
     /** A moment in the run. */
     public record Mark(int nodes, int printed, int written, int read) {}
@@ -48,12 +48,12 @@ public final class Effects {
         caller = place;
     }
 
-    public void print(Text line) {
+    public void print(Text line, int lineOfScript) {
         if (printed.size() == MAX_LINES) {
             throw Errors.limit("the script printed more than " + MAX_LINES + " lines", "Print less often.");
         }
         check(line.characters());
-        printed.add(new Printed(line.characters(), caller.path()));
+        printed.add(new Printed(line.characters(), lineOfScript, caller.path()));
     }
 
     public void write(String name, Central value, int line) {
@@ -162,17 +162,21 @@ public final class Effects {
                 outputs.put(output.name, new Progress.Output(output.name, output.value.matrix(), names, output.line));
             }
         }
-        List<String> lines = printed.stream()
+        List<Printed> known = printed.stream()
                 .sorted(Comparator.comparing(Printed::place, Arrays::compare))
-                .map(Printed::line)
-                .filter(Lazy::isKnown)
-                .map(Lazy::get)
+                .filter(one -> one.line.isKnown())
                 .toList();
+        List<String> lines = known.stream().map(one -> one.line.get()).toList();
         if (lines.stream().mapToLong(String::length).sum() > MAX_PRINTED_CHARACTERS) {
             throw Errors.limit(
                     "the script printed more than " + MAX_PRINTED_CHARACTERS + " characters",
                     "Write large matrices instead of printing them.");
         }
-        return new Progress.Finished(List.copyOf(outputs.values()), lines);
+        List<Progress.Figures> figures = known.stream()
+                .filter(one -> one.line.newestTrip > 0 && !one.line.isIterated && one.line.endedLoops == 0)
+                .map(one ->
+                        new Progress.Figures(one.line.get(), one.lineOfScript, RangeTracker.originOf(one.line) != 0))
+                .toList();
+        return new Progress.Finished(List.copyOf(outputs.values()), lines, figures);
     }
 }

@@ -85,6 +85,9 @@ public final class Lazy<T> {
     /** The {@link LoopNest#bit} of each loop on whose results it rests. */
     long endedLoops;
 
+    /** Whether it rests on a value from the data that one turn of a loop has left to a later one. */
+    boolean isIterated;
+
     /** Only in a run that carries ranges. */
     RangeTracker.Track track;
 

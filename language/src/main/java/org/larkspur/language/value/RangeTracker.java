@@ -206,7 +206,8 @@ public final class RangeTracker {
             track.origin = 0;
         } else if (inputs.length == 1) {
             track.ranges = inputs[0];
-            track.origin = inputs[0] == null ? 0 : mix(track.origin, contentOf(inputs[0].value()));
+            boolean exact = inputs[0] == null || (node.value instanceof String && inputs[0].isExact());
+            track.origin = exact ? 0 : mix(track.origin, contentOf(inputs[0].value()));
         }
     }
 
@@ -395,7 +396,7 @@ public final class RangeTracker {
         return node.track != null && node.track.hasLooseZero;
     }
 
-    private static long originOf(Lazy<?> node) {
+    static long originOf(Lazy<?> node) {
         return node.track == null ? 0 : node.track.origin;
     }
 
