@@ -919,3 +919,5 @@ One entry for each bug, under its id.
 | [3700](3700-E10-an-argument-that-was-taken-for-a-code.md) | E10: an argument that was taken for a level's code |
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
+| [3701](3701-K12-printed-numbers-and-small-counts.md) | K12: printed numbers and small counts |
+| [3702](3702-K11-the-range-of-a-cancelled-mean.md) | K11: the range of a cancelled mean |

@@ -34,7 +34,6 @@ import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
-import org.larkspur.testing.KnownIssue;
 
 /** What other suites must refuse is refused in a job that is too long or too large to be checked in the usual way. */
 class BehindLimitsTest {
@@ -146,16 +145,6 @@ class BehindLimitsTest {
                 .before(new ReachOfRangesTest().scripts)
                 .assertFails(
                         "B = 1; for (i in 1:3) B = mean(p + 0 / (B * (p * (1 + d + (3 - i)) / p - 1 - tie)))",
-                        ErrorCode.NUMERICALLY_UNSTABLE);
-    }
-
-    @Test
-    @KnownIssue(value = "K11: the further runs of a long job narrow a range", symptom = "to raise a throwable")
-    void theFurtherRunsOfALongJobNarrowNoRange() {
-        Limit.MANY_COMPARISONS
-                .before(new ReachOfRangesTest().scripts)
-                .assertFails(
-                        "k = 1; for (i in 1:9) { k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 3e-16) }",
                         ErrorCode.NUMERICALLY_UNSTABLE);
     }
 

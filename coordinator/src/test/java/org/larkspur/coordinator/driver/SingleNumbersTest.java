@@ -36,7 +36,7 @@ class SingleNumbersTest {
     @ValueSource(
             strings = {
                 "print(sign(d)); write(mean(p), 'B')",
-                "print('above: ' + (d > 0) + ', below: ' + (d < 0)); write(mean(p), 'B')",
+                "print('above: ' + (sign(d) > 0) + ', below: ' + (sign(d) < 0)); write(mean(p), 'B')",
                 "print('approved: ' + sum(score > 0.7)); write(mean(p), 'B')",
                 "for (k in 6:8) print('%d: %.1f', k, sum(score > k / 10))",
                 "print('approved: ' + mean(score > 0.7))",

@@ -94,6 +94,16 @@ class UnfollowedTiesTest {
                         ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
+    /** A plain sum of this book's sorted rows gives that mean. */
+    @Test
+    @KnownIssue(value = "K11: the range of a cancelled mean can be too narrow", symptom = "to raise a throwable")
+    void aTestForWhatAnotherOrderOfTheRowsGivesIsRefused() {
+        on(208).assertFails("""
+                k = 1
+                for (i in 1:9) { k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 1.4217504488526581E-18) }
+                """, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
     private static boolean isWrong(int book, String script) throws InterruptedException {
         Scripts scripts = on(book);
         try {
