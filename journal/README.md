@@ -921,3 +921,4 @@ One entry for each bug, under its id.
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
 | [3701](3701-K12-printed-numbers-and-small-counts.md) | K12: printed numbers and small counts |
 | [3702](3702-K11-the-range-of-a-cancelled-mean.md) | K11: the range of a cancelled mean |
+| [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
