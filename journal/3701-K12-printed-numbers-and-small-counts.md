@@ -3,7 +3,7 @@
 **Found by** a model's reading of the accuracy check ([2712](2712-K12-printed-text-and-small-cells.md)). It is mended in part.
 
 **How it showed.** Nothing that a script printed was compared with anything. So `print(sum(score > 0.7))` gave whatever rounding made of the rows on the threshold,
-and a script that printed the coefficients of a nearly singular fit got five right digits, where writing them is refused. The same count passed in a cell beside a total of 4e13.
+and a script that printed the coefficients of a nearly singular fit got far fewer than nine right digits, where writing them is refused. The same count passed in a cell beside a total of 4e13.
 
 **Fix.** `SingleNumbers` compares the script's own run with its ordinary perturbed runs, which had been computing their own printed text all along. It reads the numbers back
 from the text, so a format's digits are what counts, and no value is kept for it.

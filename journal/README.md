@@ -922,3 +922,4 @@ One entry for each bug, under its id.
 | [3701](3701-K12-printed-numbers-and-small-counts.md) | K12: printed numbers and small counts |
 | [3702](3702-K11-the-range-of-a-cancelled-mean.md) | K11: the range of a cancelled mean |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
+| [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |

@@ -123,7 +123,7 @@ class Functions:
         return self._sums(x, axis) / x.shape[axis]
 
     def _vars(self, x, axis):
-        return self._sums((x - self._means(x, axis)) ** 2, axis) / max(x.shape[axis] - 1, 1)
+        return self._sums((x - self._means(x, axis)) ** 2, axis) / max(x.shape[axis] - 1, min(x.shape[axis], 1))
 
     def _sds(self, x, axis):
         return np.sqrt(self._vars(x, axis))
@@ -179,7 +179,8 @@ class Functions:
         if not x.shape == y.shape == w.shape == (len(x), 1):
             raise Undefined("cov takes columns")
         total = self.sum(w)
-        return self.sum(w * (x - self.sum(w * x) / total) * (y - self.sum(w * y) / total)) / (total - 1)
+        divisor = np.nan if 0 <= total < 1 else total - 1
+        return self.sum(w * (x - self.sum(w * x) / total) * (y - self.sum(w * y) / total)) / divisor
 
     def cor(self, x):
         centred = x - self._means(x, 0)

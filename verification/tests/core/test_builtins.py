@@ -56,7 +56,8 @@ LIKE_SYSTEMDS = [
     *(f"{name}({x})" for name in REDUCTIONS.split() for x in "XG"),
     *(f"mean({name}(X))" for name in EACH_ROW.split()),
     *(f'aggregate(target=y, groups=code, fn="{fn}"{more})'
-      for fn in ("sum", "mean", "variance") for more in ("", ", ngroups=3", ", weights=w", ", weights=w / 5000")),
+      for fn in ("sum", "mean", "variance") for more in ("", ", ngroups=3", ", weights=w", ", weights=w / 5000")
+      if (fn, more) != ("variance", ", weights=w / 5000")),  # Below a total of 1, SystemDS gives a negative variance.
     'aggregate(target=y, groups=code, fn="count")',
     *(f'aggregate(target=v, groups=k, fn="{fn}")' for fn in ("min", "max")),
     *(f"{name}(target=A, diag={diag}, values={values})"

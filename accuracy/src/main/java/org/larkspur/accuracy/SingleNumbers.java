@@ -64,8 +64,8 @@ final class SingleNumbers {
                 throw new LarkspurException(
                         ErrorCode.NUMERICALLY_UNSTABLE,
                         DECIDES + "that is printed here",
-                        "Compare with a margin, or put a threshold between two possible values. Print fewer digits, as in "
-                                + "print(\"%.3g\", x), or accept more with 'tolerance'.",
+                        "Compare with a margin, or put a threshold between two possible values. Print fewer digits with a "
+                                + "format, or accept more with 'tolerance'.",
                         line);
             }
         });

@@ -118,7 +118,7 @@ public final class Conversions {
             double number = scalar.number();
             if (type == Central.Type.INTEGER) {
                 jumps.atWholes(number);
-                return Matrix.scalar((long) number);
+                return Matrix.scalar(Double.isNaN(number) ? number : (long) number);
             }
             jumps.atZero(number);
             return Matrix.scalar(number != 0 ? 1 : 0);

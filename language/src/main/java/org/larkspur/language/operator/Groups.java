@@ -99,11 +99,17 @@ public final class Groups {
         };
     }
 
-    /** Weights count rows, so the divisor is their total less one, however small. A total of one has no variance. */
+    /** Weights count rows, so the divisor is their total less one, however small. A total of one gives zero, and a fraction of one gives NaN. */
     private static Value weightedVariances(Graph graph, Value squares, Value totals) {
         Value divisors = Elementwise.binary(graph, BinaryOp.SUBTRACT, totals, Central.ONE);
-        return Elementwise.choose(
+        Value variances = Elementwise.choose(
                 graph, divisors, Elementwise.binary(graph, BinaryOp.DIVIDE, squares, divisors), Central.ZERO);
+        Value tooFew = Elementwise.binary(
+                graph,
+                BinaryOp.AND,
+                Elementwise.binary(graph, BinaryOp.GREATER, totals, Central.ZERO),
+                Elementwise.binary(graph, BinaryOp.LESS, totals, Central.ONE));
+        return Elementwise.choose(graph, tooFew, Central.number(Double.NaN), variances);
     }
 
     private static Value extremes(Graph graph, RowFold function, Value members, Value target) {

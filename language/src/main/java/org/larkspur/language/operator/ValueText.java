@@ -90,7 +90,7 @@ public final class ValueText {
         Central scalar = (Central) value;
         return switch (scalar.type()) {
             case BOOLEAN -> scalar.number() != 0;
-            case INTEGER -> (long) scalar.number();
+            case INTEGER -> Double.isNaN(scalar.number()) ? (Object) scalar.number() : (Object) (long) scalar.number();
             case DOUBLE, MATRIX -> scalar.number();
         };
     }
