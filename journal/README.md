@@ -916,8 +916,11 @@ One entry for each bug, under its id.
 | [2811](2811-C21-a-fit-without-a-hessian-is-refused.md) | C21: A penalized fit without a Hessian is refused |
 | [2812](2812-C22-a-quantile-without-one-lender.md) | C22: A quantile was taken from the other lenders' rows |
 | [2813](2813-a-second-reading-of-the-new-scenarios.md) | A second reading of the scenarios `restore` and `site-list` |
+| [3700](3700-E10-an-argument-that-was-taken-for-a-code.md) | E10: an argument that was taken for a level's code |
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
+| [3701](3701-K12-printed-numbers-and-small-counts.md) | K12: printed numbers and small counts |
+| [3702](3702-K11-the-range-of-a-cancelled-mean.md) | K11: the range of a cancelled mean |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
 | [2817](2817-E21-a-remainder-that-was-none.md) | E21: `%%` gave no remainder, and `1 ^ NaN` no value |
 | [2818](2818-C30-yes-and-no-were-unseen-levels.md) | C30: `yes` and `no` were scored as unseen levels |
@@ -926,3 +929,4 @@ One entry for each bug, under its id.
 | [2821](2821-C32-a-lender-without-the-cohort-set-its-bins.md) | C32: A lender with no row of a cohort set the size of its bins |
 | [2822](2822-T50-a-flipped-seal-kept-a-site-down.md) | T50: A flipped bit in one seal kept a site down |
 | [2823](2823-M21-repeats-of-a-cancelled-job.md) | M21: Repeats of a cancelled job |
+| [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |

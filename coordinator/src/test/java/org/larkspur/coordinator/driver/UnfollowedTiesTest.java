@@ -82,9 +82,26 @@ class UnfollowedTiesTest {
     }
 
     @Test
-    @KnownIssue(value = "K12: printed text is not checked", symptom = "to raise a throwable")
     void aPrintedValueThatRoundingDecidesIsRefused() {
         on(0).assertFails("print(sign(d)); B = mean(p)", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    @KnownIssue(value = "K12: what a loop has iterated on is printed unchecked", symptom = "to raise a throwable")
+    void soIsOneThatALoopHasIteratedOn() {
+        on(0).assertFails(
+                        "z = 0.3 + mean(x); for (i in 1:200) z = 3.99 * z * (1 - z); print(z); B = mean(p)",
+                        ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    /** A plain sum of this book's sorted rows gives that mean. */
+    @Test
+    @KnownIssue(value = "K11: the range of a cancelled mean can be too narrow", symptom = "to raise a throwable")
+    void aTestForWhatAnotherOrderOfTheRowsGivesIsRefused() {
+        on(208).assertFails("""
+                k = 1
+                for (i in 1:9) { k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 1.4217504488526581E-18) }
+                """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     private static boolean isWrong(int book, String script) throws InterruptedException {
