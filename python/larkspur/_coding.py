@@ -161,7 +161,7 @@ def _code(column: Column, codes: Mapping[str, float], cell: Any) -> float:
             if known in codes:
                 return codes[known]
         # 0 is no level's code.
-        return np.nan if spelling(text).lower() in MISSING_CELLS else codes.get(OTHER, 0.0)
+        return np.nan if spelling(text).lower() in {*MISSING_CELLS, *column.marks} else codes.get(OTHER, 0.0)
     if text.lower() in MISSING_CELLS or text in MISSING_UNLESS_TEXT:
         return np.nan
     if column.kind != "boolean":

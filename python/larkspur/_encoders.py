@@ -125,5 +125,6 @@ def from_plain(plain: dict[str, Any]) -> Encoder:
 def _term(plain: dict[str, Any]) -> Term:
     operator, operands = plain["operator"], plain["operands"]
     if operator == "column":
-        return Term(operator, (Column(**operands[0] | {"levels": tuple(operands[0]["levels"])}),))
+        fields: dict[str, Any] = {name: tuple(own) if isinstance(own, list) else own for name, own in operands[0].items()}
+        return Term(operator, (Column(**fields),))
     return Term(operator, tuple(map(float if operator == "constant" else _term, operands)))

@@ -115,7 +115,7 @@ class CellReader:
         for known, level in levels_by_text(column).items():
             if forms := (_accent_forms(known) if self._is_sqlite else {known}) - {level}:
                 cases.append(f"WHEN {among(spelled, forms)} THEN {string(level)}")
-        cases.append(f"WHEN {text} IS NULL OR {among(f'lower({spelled})', MISSING_CELLS)} THEN NULL")
+        cases.append(f"WHEN {text} IS NULL OR {among(f'lower({spelled})', {*MISSING_CELLS, *column.marks})} THEN NULL")
         value = self._define(case([*cases, f"ELSE {string(OTHER if OTHER in levels else '')}"]), [spelled])
         if not read_as:
             return Reading(value, [self._define(f"{value} IS NULL OR NOT {typed} OR {among(text, levels)}", [value])])

@@ -26,6 +26,8 @@ class Column:
     levels: Sequence[str] = ()
     is_duration: bool = False
     """Whether its numbers are elapsed days."""
+    marks: Sequence[str] = ()
+    """Texts in lower case that meant a missing cell in a model's fit, beside the usual ones."""
 
 
 @dataclass(frozen=True, repr=False)

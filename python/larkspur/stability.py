@@ -111,9 +111,18 @@ def _require_resolution(compared: list[Cohort], shared: list[Bin], counts: Matri
     mixed = np.array([not _is_one_value(compared, part) for part in shared])
     if index < NO_SHIFT and mixed.any() and sum(part != ONLY_MISSING for part in shared) == 1:
         raise errors.TooFewRows("no two bins have 50 rows of both cohorts at every lender", REMEDY)
-    largest = (counts / rows[:, None]).min(axis=0)[mixed].max(initial=0)
+    shares = (counts / rows[:, None]).min(axis=0)
+    if index < NO_SHIFT and any(share > 1 / 4 and _is_lopsided(compared, part) for part, share in zip(shared, shares)):
+        raise errors.TooFewRows("a large bin is nearly one value in one cohort, and cannot be divided in the other", REMEDY)
+    largest = shares[mixed].max(initial=0)
     if largest > 2 / 3:
         _arguments.warn(f"one bin holds {largest:.0%} of both cohorts or more, and the index shows no shift within it")
+
+
+def _is_lopsided(compared: list[Cohort], part: Bin) -> bool:
+    """The few other rows of the one cohort then hide however many the other has beside that value."""
+    cells = [cell for cohort in compared for cell in cohort.cells if cell.bin.overlaps(part)]
+    return len(cells) == 2 and sum(cell.mode is None for cell in cells) == 1
 
 
 def _is_one_value(compared: list[Cohort], part: Bin) -> bool:

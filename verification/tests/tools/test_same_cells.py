@@ -187,6 +187,18 @@ def test_a_level_is_found_after_a_reader_has_guessed_its_type(client, name, kind
     assert_allclose(in_sql(model, "duckdb", cells, kind), scores, rtol=0, atol=1e-12)
 
 
+def test_nat_stays_a_gap_in_a_model_of_the_first_format(client, tmp_path):
+    fitted(client, "purpose", missing_indicator=True).save(tmp_path / "model.json")
+    saved = json.loads((tmp_path / "model.json").read_text())
+    (tmp_path / "model.json").write_text(json.dumps(saved | {"format": 1}))
+    larkspur.load(tmp_path / "model.json").save(tmp_path / "again.json")
+    model = larkspur.load(tmp_path / "again.json")
+    gap, unseen = model.predict({"purpose": [None, "boat"]})
+    assert gap != unseen
+    for scores in model.predict({"purpose": ["NAT"]}), in_sql(model, "sqlite", ["NAT"]):
+        assert_allclose(scores, [gap], rtol=0, atol=1e-12)
+
+
 def test_a_flag_that_is_held_as_a_number_finds_its_level(client):
     model = fitted(client, "records")
     scores = model.predict({"records": ["yes", "no", None]})
