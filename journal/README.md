@@ -929,4 +929,6 @@ One entry for each bug, under its id.
 | [2821](2821-C32-a-lender-without-the-cohort-set-its-bins.md) | C32: A lender with no row of a cohort set the size of its bins |
 | [2822](2822-T50-a-flipped-seal-kept-a-site-down.md) | T50: A flipped bit in one seal kept a site down |
 | [2823](2823-M21-repeats-of-a-cancelled-job.md) | M21: Repeats of a cancelled job |
+| [2824](2824-C33-a-mode-that-hidden-rows-outnumber.md) | C33: A mode that hidden rows outnumber |
+| [2825](2825-C34-nat-changed-a-saved-models-scores.md) | C34: The text `NAT` changed a saved model's scores |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |

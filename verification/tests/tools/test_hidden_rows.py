@@ -1,0 +1,36 @@
+"""Rows that are few in one segment cannot be counted in any, though they may be most of a bin."""
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import errors
+
+from .books import LIBRARY, cluster_of
+
+
+def _loans(random, term, rows, shares):
+    rates = [random.uniform(2, 9, rows), np.full(rows, 9.9), random.uniform(10.01, 15, rows)]
+    return pd.DataFrame({"term": term, "rate": np.choose(random.choice(3, rows, p=shares), rates).round(2)})
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    """Over half of the long loans' rates are under 9.9, and about twenty of each lender's short ones."""
+    random = np.random.default_rng(3)
+    books = {}
+    for first, site in enumerate(["north", "south"]):
+        both = [_loans(random, "long", 9000, [0.55, 0.05, 0.4]), _loans(random, "short", 1000, [0.02, 0.58, 0.4])]
+        books[site] = pd.concat(both).set_axis(range(first * 10_000, (first + 1) * 10_000))
+    with cluster_of(tmp_path_factory.mktemp("hidden"), books, LIBRARY) as cluster:
+        yield larkspur.connect(cluster.folder)
+
+
+def test_one_segments_commonest_value_is_not_given_for_anothers_quartile(client):
+    assert np.isnan(client.quantiles("loans", "rate", 0.25, where='term == "long"').value.item())
+    assert client.quantiles("loans", "rate", 0.25, where='term == "short"').value.item() == 9.9
+
+
+def test_the_shift_that_they_hide_is_not_reported_as_none(client):
+    with pytest.raises(errors.TooFewRows, match="nearly one value in one cohort"):
+        client.psi("loans", "rate", expected='term == "long"', actual='term == "short"')
