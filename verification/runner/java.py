@@ -85,6 +85,7 @@ def _task(name: str, classes: list[TestClass]) -> Task:
         after=["build"],
         tests=[each.name for each in classes],
         results=lambda: [each for file in sorted(reports.glob("TEST-*.xml")) for each in results_in(file, _name_of)],
+        is_jvm=True,
     )
 
 

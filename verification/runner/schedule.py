@@ -9,6 +9,7 @@ import time
 from collections.abc import Generator
 from contextlib import suppress
 
+from . import hangs
 from .durations import Durations
 from .machine import GIB, Machine
 from .processes import ProcessTree, confine, private_bytes
@@ -21,6 +22,7 @@ SURVEY_SECONDS = 2
 class Run:
     def __init__(self, task: Task, cores: set[int]) -> None:
         self.task, self.started, self.peak_bytes = task, time.monotonic(), 0
+        self._dumped = False
         shutil.rmtree(task.folder, ignore_errors=True)
         task.folder.mkdir(parents=True)
         keeper = [sys.executable, "-m", "verification.runner.keeper", ",".join(map(str, cores)), str(task.cwd)]
@@ -35,6 +37,14 @@ class Run:
                 stderr=subprocess.STDOUT,
                 start_new_session=True,
             )
+
+    def dump_if_overdue(self, patience: float, below: list[int]) -> None:
+        """It is printed at once, since a run that hangs is ended from outside, and its folder may go with it."""
+        if self.task.is_jvm and below and not self._dumped and time.monotonic() > self.started + patience:
+            self._dumped = True
+            file = self.task.folder / "threads.txt"
+            print(f"---- {self.task.name} has run for over {patience:.0f} s. Its threads, as in {file}:")
+            print(hangs.dump_threads(below[0], file), f"---- end of {self.task.name}", sep="\n")
 
     def ending(self, origin: float) -> Ending | None:
         pid, status, used = os.wait4(self.process.pid, os.WNOHANG)
@@ -97,6 +107,7 @@ class Queue:
         for run in self.running:
             pids = [run.process.pid, *tree.below(run.process.pid)]
             run.peak_bytes = max(run.peak_bytes, private_bytes(pids))
+            run.dump_if_overdue(hangs.patience(self._durations.seconds(run.task)), pids[1:])
             if not run.task.needs.pinned:
                 confine(pids, self._machine.shared_cores)
 

@@ -37,6 +37,8 @@ class Task:
     results: Callable[[], list[Result]] | None = None
     # The tasks that can be made only once this one has ended.
     successors: Callable[[], list["Task"]] = list
+    # Whether its command becomes a JVM, whose threads are dumped if it runs far longer than usual.
+    is_jvm: bool = False
 
     @property
     def prepares(self) -> bool:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from dataclasses import replace
@@ -11,7 +12,7 @@ import pytest
 
 from ...differential.campaign import Session
 from ...differential.verdict import Kind, Verdict
-from ...runner import java, report, task
+from ...runner import hangs, java, report, task
 from ...runner.durations import Durations
 from ...runner.machine import Machine, allowed_cores
 from ...runner.schedule import Queue
@@ -105,6 +106,28 @@ def test_a_detached_process_counts_as_the_tasks_and_does_not_outlive_it(tmp_path
     assert ending.usage.cpu_seconds >= 0.5
     with pytest.raises(ProcessLookupError):
         os.kill(int((tmp_path / "pid").read_text()), 0)
+
+
+@on_linux
+def test_a_jvm_that_hangs_shows_its_virtual_threads(tmp_path, capsys, monkeypatch):
+    (tmp_path / "Stuck.java").write_text("""
+        void main() throws Exception {
+            var begun = new Semaphore(0);
+            Thread.ofVirtual().name("forgotten").start(() -> { begun.release(); new Semaphore(0).acquireUninterruptibly(); });
+            begun.acquire();
+            Files.createFile(Path.of("stuck"));
+            Thread.sleep(Duration.ofMinutes(10));
+        }""")
+
+    def dump_and_end(pid, file, dump=hangs.dump_threads):
+        stacks = dump(pid, file)
+        os.kill(pid, signal.SIGKILL)
+        return stacks
+
+    monkeypatch.setattr(hangs, "dump_threads", dump_and_end)
+    monkeypatch.setattr(hangs, "patience", lambda _: 0 if (tmp_path / "stuck").exists() else 600)
+    run([shell("stuck-task", 'exec "$JAVA_HOME/bin/java" Stuck.java', cwd=tmp_path, is_jvm=True)])
+    assert '"forgotten" virtual' in capsys.readouterr().out
 
 
 def test_every_finding_is_kept_and_ci_prints_the_wrong_ones(capsys, monkeypatch):
