@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -176,7 +175,7 @@ public record CoordinatorConfig(
 
     Retention retention() {
         return new Retention(
-                Duration.ofMillis((long) (retentionDays * Duration.ofDays(1).toMillis())),
+                Retention.ageOfAtLeast(retentionDays),
                 retentionJobs,
                 (long) (retentionGib * GIB),
                 Retention.STANDARD.logEntries());

@@ -18,4 +18,10 @@ public record Retention(Duration age, int jobs, long bytes, int logEntries) {
     static final Duration TICK = Duration.ofMinutes(1);
 
     static final Duration FOR_EVER = Duration.ofDays(365_000);
+
+    /** In whole ticks. A job may end just before a tick, so any other age could be reached up to a tick too early. */
+    public static Duration ageOfAtLeast(double days) {
+        double ticks = Math.ceil(days * Duration.ofDays(1).dividedBy(TICK));
+        return Duration.ofMillis((long) (ticks * TICK.toMillis()));
+    }
 }

@@ -98,6 +98,20 @@ class RetentionTest {
     }
 
     @Test
+    void aJobThatEndsJustBeforeATickIsKeptForAllOfItsRetention() throws IOException {
+        Duration ninetySeconds =
+                Retention.ageOfAtLeast(90.0 / Duration.ofDays(1).toSeconds());
+        Command tick = new Command.Age(Retention.TICK.toMillis(), ninetySeconds.toMillis(), 100);
+        end(ADA, "a", 0);
+        apply(tick, 0);
+
+        apply(tick, 0);
+        assertThat(kept(ADA)).as("after 60 s").containsExactly("a");
+        apply(tick, 0);
+        assertThat(kept(ADA)).as("after 120 s").isEmpty();
+    }
+
+    @Test
     void aLeaderForgetsManyJobsInSeveralStepsByItsOwnSetting() throws IOException {
         Retention brief = new Retention(Duration.ofSeconds(30), 10_000, Long.MAX_VALUE, 4096);
         try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, brief)) {
