@@ -37,12 +37,15 @@ final class ConsortiumChecks {
     }
 
     /** Unrelated datasets may well have keys of their own, so a difference is only a warning. */
-    private static Finding alignment(JsonNode datasets) {
+    static Finding alignment(JsonNode datasets) {
         Map<SortedSet<String>, Long> groups = new LinkedHashMap<>();
         for (JsonNode dataset : datasets) {
             SortedSet<String> group = new TreeSet<>(List.of(dataset.path("name").asText()));
             dataset.path("same_keys_as").forEach(other -> group.add(other.asText()));
             groups.put(group, dataset.path("rows").asLong());
+        }
+        if (groups.isEmpty()) {
+            return Finding.warning("keys", "cannot be compared, since no site has announced a dataset");
         }
         String detail = groups.entrySet().stream()
                 .map(group -> group.getKey() + " with " + group.getValue() + " keys")

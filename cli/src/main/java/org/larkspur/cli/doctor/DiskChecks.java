@@ -1,6 +1,7 @@
 package org.larkspur.cli.doctor;
 
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import org.larkspur.algebra.ByteSize;
 
@@ -40,9 +41,10 @@ final class DiskChecks {
                                 : room);
     }
 
+    /** A link to a disk that is not mounted exists, and so may a folder that this user cannot look into. */
     private static Path nearestExisting(Path folder) {
         Path path = folder.toAbsolutePath();
-        while (!Files.exists(path)) {
+        while (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
             path = path.getParent();
         }
         return path;

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.larkspur.coordinator.api.IssuedTokens;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.identity.Identity;
 
@@ -98,9 +99,22 @@ record KeyChecks(Identity node, Path authority, Path certificate, Path key) {
     static Finding secret(String subject, Path file) {
         return Finding.of(
                 subject,
-                () -> Files.size(file) < LEAST_SECRET_BYTES
+                () -> Files.readAllBytes(file).length < LEAST_SECRET_BYTES
                         ? Finding.failed(subject, file + " must hold at least " + LEAST_SECRET_BYTES + " random bytes")
                         : checkPrivacy(subject, file));
+    }
+
+    static Finding tokens(Path file, Instant now) {
+        return Finding.of("tokens", () -> {
+            IssuedTokens issued = IssuedTokens.read(file);
+            if (!issued.faultyLines().isEmpty()) {
+                return Finding.failed("tokens", issued.faultsOf(file));
+            }
+            return issued.grants().values().stream().anyMatch(grant -> now.isBefore(grant.expiry()))
+                    ? Finding.ok("tokens", file.toString())
+                    : Finding.warning(
+                            "tokens", issued.grants().isEmpty() ? "no analyst has one yet" : "all have expired");
+        });
     }
 
     private static Finding checkPrivacy(String subject, Path file) throws IOException {

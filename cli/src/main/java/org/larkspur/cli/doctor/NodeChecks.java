@@ -70,20 +70,26 @@ final class NodeChecks {
                                         "service", state + ", so nothing leaves; the site's output says what to do"));
                             }
                         },
-                        () -> findings.add(Finding.of("service", () -> ofSilentSite(site, pages))));
+                        () -> findings.add(ofSilent(
+                                "site",
+                                pages,
+                                List.of(site.boundaryLog(), site.boundaryLogCopy(), site.markDir(), site.stateDir()))));
         return findings;
     }
 
-    /** Only the start itself can make all of its checks, so a site that has run and is now down is never called sound. */
-    private static Finding ofSilentSite(SiteConfig site, URI pages) throws IOException {
-        for (Path folder : List.of(site.boundaryLog(), site.boundaryLogCopy(), site.markDir(), site.stateDir())) {
-            if (hasFiles(folder)) {
-                return Finding.failed(
-                        "service",
-                        "the site does not answer at " + pages + ". Start it; if it exits, its output says why");
+    /** Only the start itself can make all of its checks, so a node that has run and is now down is never called sound. */
+    private static Finding ofSilent(String node, URI pages, List<Path> folders) {
+        return Finding.of("service", () -> {
+            for (Path folder : folders) {
+                if (hasFiles(folder)) {
+                    return Finding.failed(
+                            "service",
+                            "the %s does not answer at %s. Start it; if it exits, its output says why"
+                                    .formatted(node, pages));
+                }
             }
-        }
-        return Finding.warning("service", "the site has not been started yet");
+            return Finding.warning("service", "the " + node + " has not been started yet");
+        });
     }
 
     private static boolean hasFiles(Path folder) throws IOException {
@@ -99,11 +105,7 @@ final class NodeChecks {
         KeyChecks keys = new KeyChecks(
                 new Identity(config.name(), Role.COORDINATOR), config.ca(), config.certificate(), config.privateKey());
         List<Finding> findings = new ArrayList<>(keys.run(Instant.now()));
-        findings.add(Finding.of(
-                "tokens",
-                () -> Files.size(config.tokensFile()) == 0
-                        ? Finding.warning("tokens", "no analyst has one yet")
-                        : Finding.ok("tokens", config.tokensFile().toString())));
+        findings.add(KeyChecks.tokens(config.tokensFile(), Instant.now()));
         findings.add(DiskChecks.room("ledger", config.stateDir(), 0));
         findings.add(DiskChecks.apart("marks", config.markDir(), config.stateDir()));
         for (CoordinatorConfig.Peer peer : config.coordinators()) {
@@ -113,9 +115,10 @@ final class NodeChecks {
             } else {
                 findings.add(keys.covers(peer.api().getHost()));
                 ProtocolChecks.at(peer.api(), config.ca()).ifPresent(findings::add);
-                ProtocolChecks.healthOf(peer.api(), config.ca())
-                        .ifPresent(health ->
-                                findings.add(ofRole(health.path("role").asText())));
+                findings.add(ProtocolChecks.healthOf(peer.api(), config.ca())
+                        .map(health -> ofRole(health.path("role").asText()))
+                        .orElseGet(() ->
+                                ofSilent("coordinator", peer.api(), List.of(config.markDir(), config.stateDir()))));
             }
         }
         return findings;
