@@ -98,8 +98,9 @@ public record SiteNode(
             throw e;
         }
         if (StoreMigration.isDue(settings)) {
-            ServedJobsFromLog.run(config.boundaryLog(), config.markDir(), config.boundaryLogArchives());
+            ServedJobsFromLog.run(config.boundaryLog(), config.markDir());
         }
+        ServedJobsFromLog.readArchivesIfDue(config.boundaryLogArchives(), config.markDir());
         SiteStore store = StoreMigration.open(settings, config.sourceDir(), checks);
         Files.deleteIfExists(confirmation);
         store.ledger().requireWithin(TIME_TO_CONFIRM);

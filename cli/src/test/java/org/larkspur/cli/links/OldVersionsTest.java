@@ -193,7 +193,7 @@ class OldVersionsTest {
             Files.writeString(
                     oldLog.resolve(segment),
                     Files.readString(world.lender1.logFolder().resolve(segment)).replaceAll(",\"sites\":\\[.*?]", ""));
-            ServedJobsFromLog.run(oldLog, world.lender1.root.resolve("marks"), List.of());
+            ServedJobsFromLog.run(oldLog, world.lender1.root.resolve("marks"));
             world.lender1.publish(LOANS, 1);
             assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
         }
@@ -205,14 +205,19 @@ class OldVersionsTest {
             Submission repeat = repeatOf("first", world.open("first", LOANS));
             FolderImage.delete(world.lender1.root.resolve("marks/served-jobs"));
             String segment = "000000000000000001.jsonl";
-            Path archive = Files.createDirectory(root.resolve("archive"));
+            Path marks = world.lender1.root.resolve("marks");
+            Path archive = root.resolve("archive");
+            ServedJobsFromLog.run(world.lender1.logFolder(), marks);
+            // It is not mounted at the first start.
+            ServedJobsFromLog.readArchivesIfDue(List.of(archive), marks).join();
+            Files.createDirectory(archive);
             try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(archive.resolve(segment + ".gz")))) {
                 out.write(Files.readString(world.lender1.logFolder().resolve(segment))
                         .replaceAll(",\"sites\":\\[.*?]", "")
                         .getBytes(StandardCharsets.UTF_8));
             }
 
-            ServedJobsFromLog.run(world.lender1.logFolder(), world.lender1.root.resolve("marks"), List.of(archive));
+            ServedJobsFromLog.readArchivesIfDue(List.of(archive), marks).join();
             world.lender1.publish(LOANS, 1);
 
             assertThatCode(() -> open(world, "again", repeat)).doesNotThrowAnyException();
