@@ -51,6 +51,19 @@ class HeapSuspectsTest {
         assertThatRuntimeException().isThrownBy(culprits::giveWayIfAsked);
     }
 
+    /** A full heap often ends the leader term, which interrupts its jobs, and then the process. */
+    @Test
+    void theBlameOutlivesTheProcessThoughTheJobWasInterrupted() {
+        HeapSuspects suspects = new HeapSuspects(marks);
+        suspects.begin(CULPRIT, account());
+
+        Thread.currentThread().interrupt();
+        suspects.metAFullHeap(CULPRIT);
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(new HeapSuspects(marks).isToBlame(CULPRIT)).isTrue();
+    }
+
     @Test
     void oneFullHeapCountsOnceHoweverManyJobsMeetIt() {
         HeapSuspects suspects = new HeapSuspects(marks);

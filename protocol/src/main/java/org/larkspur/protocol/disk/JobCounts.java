@@ -1,6 +1,7 @@
 package org.larkspur.protocol.disk;
 
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,13 +55,17 @@ public final class JobCounts {
         return Set.copyOf(counts.keySet());
     }
 
-    /** A failure is only logged, since the node may be about to exit. */
+    /** A failure is only logged, since the node may be about to exit. A job's thread may be interrupted meanwhile. */
     public void save() {
         StringBuilder lines = new StringBuilder();
         counts.forEach(
                 (job, count) -> lines.append(count).append(' ').append(job).append('\n'));
         try {
             Durable.write(file, lines.toString().getBytes(StandardCharsets.UTF_8));
+        } catch (ClosedByInterruptException _) {
+            var _ = Thread.interrupted();
+            save();
+            Thread.currentThread().interrupt();
         } catch (IOException e) {
             LOG.warn("{} could not be written: {}", file, e.toString());
         }
