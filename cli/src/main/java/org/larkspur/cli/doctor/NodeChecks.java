@@ -20,6 +20,7 @@ import org.larkspur.site.SiteConfig;
 import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.SiteStore;
 
 /** The checks that are made on a node's own machine. */
 final class NodeChecks {
@@ -46,8 +47,7 @@ final class NodeChecks {
                     ? Finding.ok("policy", "only approved scripts, with a threshold of " + policy.threshold() + " rows")
                     : Finding.warning("policy", SitePolicy.ANY_SCRIPT_WARNING);
         }));
-        findings.add(Finding.of("source data", () -> Finding.ok("source data", datasetsIn(site.sourceDir()))));
-        findings.add(Finding.of("state", () -> DiskChecks.room("state", site.stateDir(), sizeOf(site.sourceDir()))));
+        findings.addAll(ofData(site.sourceDir(), site.stateDir(), site.markDir()));
         findings.add(DiskChecks.room("boundary log", site.boundaryLog(), 0));
         findings.add(DiskChecks.apart("boundary log's copy", site.boundaryLogCopy(), site.boundaryLog()));
         site.boundaryLogArchives().forEach(archive -> findings.add(DiskChecks.room("log archive", archive, 0)));
@@ -75,6 +75,16 @@ final class NodeChecks {
                                 pages,
                                 List.of(site.boundaryLog(), site.boundaryLogCopy(), site.markDir(), site.stateDir()))));
         return findings;
+    }
+
+    /** The source gives only the first version, so a site that has one needs neither its files nor room for them. */
+    static List<Finding> ofData(Path source, Path state, Path marks) {
+        if (SiteStore.hasPublished(marks.resolve("store"))) {
+            return List.of(Finding.ok("source data", "has been imported"), DiskChecks.room("state", state, 0));
+        }
+        return List.of(
+                Finding.of("source data", () -> Finding.ok("source data", datasetsIn(source))),
+                Finding.of("state", () -> DiskChecks.room("state", state, sizeOf(source))));
     }
 
     /** Only the start itself can make all of its checks, so a node that has run and is now down is never called sound. */

@@ -28,6 +28,7 @@ class NodeChecksTest {
     @CsvSource({
         "HASH ada, OK",
         "'# ours|HASH ada 2999-01-01T00:00:00Z|', OK",
+        "\uFEFFHASH ada, OK",
         "'# none yet', WARNING",
         "HASH ada 2001-01-01T00:00:00Z, WARNING",
         "garbage, FAILED",
@@ -63,6 +64,19 @@ class NodeChecksTest {
         Files.createSymbolicLink(folder.resolve("state"), folder.resolve("disk/state"));
 
         assertThat(ofCoordinator("ledger").verdict()).isEqualTo(Verdict.FAILED);
+    }
+
+    @Test
+    void aSiteNeedsItsSourceOnlyUntilItHasAVersion() throws IOException {
+        Path gone = folder.resolve("source");
+        assertThat(NodeChecks.ofData(gone, folder, folder))
+                .map(Finding::verdict)
+                .contains(Verdict.FAILED);
+
+        Files.createFile(Files.createDirectory(folder.resolve("store")).resolve("publications.json"));
+        assertThat(NodeChecks.ofData(gone, folder, folder))
+                .map(Finding::verdict)
+                .doesNotContain(Verdict.FAILED);
     }
 
     @Test

@@ -24,11 +24,14 @@ import org.larkspur.algebra.id.AnalystId;
 public record IssuedTokens(Map<String, Grant> grants, List<Integer> faultyLines) {
     private static final Pattern HASH = Pattern.compile("\\p{XDigit}{64}");
 
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     public record Grant(AnalystId analyst, Instant expiry) {}
 
     public static IssuedTokens read(Path file) throws IOException {
         try {
-            return parse(Files.readAllLines(file));
+            return parse(
+                    Files.readString(file).replace(BYTE_ORDER_MARK, "").lines().toList());
         } catch (CharacterCodingException e) {
             throw new IOException(file + " is not text in UTF-8", e);
         }
