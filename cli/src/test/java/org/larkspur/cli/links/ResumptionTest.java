@@ -145,6 +145,17 @@ class ResumptionTest {
     }
 
     @Test
+    void butOneWhoseJobStillWaitsItsTurnKeepsIt() throws Exception {
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).keepVersionsWhile(ATTEMPT::equals);
+        world.hub(Simulation.SECOND).lead(2, List.of(ATTEMPT));
+        world.advance(65);
+
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+        assertThat(world.ask(resume(), scoreOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
+    @Test
     void aRunWhoseResultWasNeverStoredCanStillBeResumedAtItsVersion() throws Exception {
         AttemptId attempt = Questions.attempt("ended");
         RecoveryLog log = new RecoveryLog();

@@ -3,12 +3,12 @@ package org.larkspur.coordinator.jobs;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -40,7 +40,7 @@ final class Dispatcher {
         /** Opens when the job has ended, or the leader term has. */
         final CountDownLatch settled = new CountDownLatch(1);
 
-        Attempt attempt;
+        volatile Attempt attempt;
         boolean hasThread;
         Future<?> deadline;
 
@@ -55,7 +55,7 @@ final class Dispatcher {
     private final FairQueue queue;
     private final OutageWatch outages;
 
-    private final Map<JobId, Tracked> tracked = new HashMap<>();
+    private final Map<JobId, Tracked> tracked = new ConcurrentHashMap<>();
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
     private final Scheduler.Repetition checkpointing;
@@ -151,6 +151,12 @@ final class Dispatcher {
         if (settled.isPresent()) {
             settled.get().await(patience.toMillis(), TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** Whether its job has not ended, nor gone on to a later attempt. Takes no lock. */
+    boolean isPending(AttemptId id) {
+        Tracked job = tracked.get(id.job());
+        return job != null && (job.attempt == null || job.attempt.id().equals(id));
     }
 
     AttemptReport progress(JobId id) {

@@ -226,6 +226,12 @@ public final class Jobs implements Leadership, AutoCloseable {
         suspects.died(cause);
     }
 
+    /** Whether this leader runs that attempt, or has yet to. Takes no lock. */
+    public boolean isPending(AttemptId attempt) {
+        Dispatcher current = dispatcher;
+        return current != null && current.isPending(attempt);
+    }
+
     public JobLoad load() {
         return Optional.ofNullable(dispatcher).map(Dispatcher::load).orElse(JobLoad.NONE);
     }

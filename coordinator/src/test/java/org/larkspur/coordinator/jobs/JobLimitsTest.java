@@ -197,6 +197,23 @@ class JobLimitsTest {
         }
     }
 
+    @Test
+    void anAttemptIsPendingWhileItsJobWaitsForMemoryAndNoLonger() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            String holder = ada.submit("{'script': 'hoard'}");
+            await().until(() -> holdersOfMemory(ada).equals(List.of(holder)));
+            String id = ada.submit("{'script': 'hoard'}");
+            await().until(() -> ada.job(id).path("waiting_for").asText().contains("memory"));
+            Jobs jobs = cluster.leader().jobs;
+
+            assertThat(jobs.isPending(new AttemptId(new JobId(id), 1))).isTrue();
+            assertThat(jobs.isPending(new AttemptId(new JobId(id), 2))).isFalse();
+            ada.delete("/v1/jobs/" + id);
+            await().until(() -> !jobs.isPending(new AttemptId(new JobId(id), 1)));
+        }
+    }
+
     private static List<String> holdersOfMemory(Analyst operator) {
         return operator.get("/v1/operator/jobs").json().findParents("memory_bytes").stream()
                 .filter(job -> job.get("memory_bytes").asLong() > 0)
