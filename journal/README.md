@@ -919,3 +919,9 @@ One entry for each bug, under its id.
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
+| [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
+| [3901](3901-T35-the-blame-for-a-full-heap-was-not-saved.md) | T35: The blame for a full heap was not saved |
+| [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) | M11: `doctor` passed checks that it had not made |
+| [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
+| [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
+| [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
