@@ -932,3 +932,9 @@ One entry for each bug, under its id.
 | [2824](2824-C33-a-mode-that-hidden-rows-outnumber.md) | C33: A mode that hidden rows outnumber |
 | [2825](2825-C34-nat-changed-a-saved-models-scores.md) | C34: The text `NAT` changed a saved model's scores |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
+| [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
+| [3901](3901-T35-the-blame-for-a-full-heap-was-not-saved.md) | T35: The blame for a full heap was not saved |
+| [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) | M11: `doctor` passed checks that it had not made |
+| [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
+| [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
+| [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |

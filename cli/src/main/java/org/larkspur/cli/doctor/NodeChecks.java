@@ -20,6 +20,7 @@ import org.larkspur.site.SiteConfig;
 import org.larkspur.site.policy.LibraryConsent;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.SiteStore;
 
 /** The checks that are made on a node's own machine. */
 final class NodeChecks {
@@ -46,8 +47,7 @@ final class NodeChecks {
                     ? Finding.ok("policy", "only approved scripts, with a threshold of " + policy.threshold() + " rows")
                     : Finding.warning("policy", SitePolicy.ANY_SCRIPT_WARNING);
         }));
-        findings.add(Finding.of("source data", () -> Finding.ok("source data", datasetsIn(site.sourceDir()))));
-        findings.add(Finding.of("state", () -> DiskChecks.room("state", site.stateDir(), sizeOf(site.sourceDir()))));
+        findings.addAll(ofData(site.sourceDir(), site.stateDir(), site.markDir()));
         findings.add(DiskChecks.room("boundary log", site.boundaryLog(), 0));
         findings.add(DiskChecks.apart("boundary log's copy", site.boundaryLogCopy(), site.boundaryLog()));
         site.boundaryLogArchives().forEach(archive -> findings.add(DiskChecks.room("log archive", archive, 0)));
@@ -70,20 +70,36 @@ final class NodeChecks {
                                         "service", state + ", so nothing leaves; the site's output says what to do"));
                             }
                         },
-                        () -> findings.add(Finding.of("service", () -> ofSilentSite(site, pages))));
+                        () -> findings.add(ofSilent(
+                                "site",
+                                pages,
+                                List.of(site.boundaryLog(), site.boundaryLogCopy(), site.markDir(), site.stateDir()))));
         return findings;
     }
 
-    /** Only the start itself can make all of its checks, so a site that has run and is now down is never called sound. */
-    private static Finding ofSilentSite(SiteConfig site, URI pages) throws IOException {
-        for (Path folder : List.of(site.boundaryLog(), site.boundaryLogCopy(), site.markDir(), site.stateDir())) {
-            if (hasFiles(folder)) {
-                return Finding.failed(
-                        "service",
-                        "the site does not answer at " + pages + ". Start it; if it exits, its output says why");
-            }
+    /** The source gives only the first version, so a site that has one needs neither its files nor room for them. */
+    static List<Finding> ofData(Path source, Path state, Path marks) {
+        if (SiteStore.hasPublished(marks.resolve("store"))) {
+            return List.of(Finding.ok("source data", "has been imported"), DiskChecks.room("state", state, 0));
         }
-        return Finding.warning("service", "the site has not been started yet");
+        return List.of(
+                Finding.of("source data", () -> Finding.ok("source data", datasetsIn(source))),
+                Finding.of("state", () -> DiskChecks.room("state", state, sizeOf(source))));
+    }
+
+    /** Only the start itself can make all of its checks, so a node that has run and is now down is never called sound. */
+    private static Finding ofSilent(String node, URI pages, List<Path> folders) {
+        return Finding.of("service", () -> {
+            for (Path folder : folders) {
+                if (hasFiles(folder)) {
+                    return Finding.failed(
+                            "service",
+                            "the %s does not answer at %s. Start it; if it exits, its output says why"
+                                    .formatted(node, pages));
+                }
+            }
+            return Finding.warning("service", "the " + node + " has not been started yet");
+        });
     }
 
     private static boolean hasFiles(Path folder) throws IOException {
@@ -99,11 +115,7 @@ final class NodeChecks {
         KeyChecks keys = new KeyChecks(
                 new Identity(config.name(), Role.COORDINATOR), config.ca(), config.certificate(), config.privateKey());
         List<Finding> findings = new ArrayList<>(keys.run(Instant.now()));
-        findings.add(Finding.of(
-                "tokens",
-                () -> Files.size(config.tokensFile()) == 0
-                        ? Finding.warning("tokens", "no analyst has one yet")
-                        : Finding.ok("tokens", config.tokensFile().toString())));
+        findings.add(KeyChecks.tokens(config.tokensFile(), Instant.now()));
         findings.add(DiskChecks.room("ledger", config.stateDir(), 0));
         findings.add(DiskChecks.apart("marks", config.markDir(), config.stateDir()));
         for (CoordinatorConfig.Peer peer : config.coordinators()) {
@@ -113,9 +125,10 @@ final class NodeChecks {
             } else {
                 findings.add(keys.covers(peer.api().getHost()));
                 ProtocolChecks.at(peer.api(), config.ca()).ifPresent(findings::add);
-                ProtocolChecks.healthOf(peer.api(), config.ca())
-                        .ifPresent(health ->
-                                findings.add(ofRole(health.path("role").asText())));
+                findings.add(ProtocolChecks.healthOf(peer.api(), config.ca())
+                        .map(health -> ofRole(health.path("role").asText()))
+                        .orElseGet(() ->
+                                ofSilent("coordinator", peer.api(), List.of(config.markDir(), config.stateDir()))));
             }
         }
         return findings;
