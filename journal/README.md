@@ -920,6 +920,25 @@ One entry for each bug, under its id.
 | [2811](2811-C21-a-fit-without-a-hessian-is-refused.md) | C21: A penalized fit without a Hessian is refused |
 | [2812](2812-C22-a-quantile-without-one-lender.md) | C22: A quantile was taken from the other lenders' rows |
 | [2813](2813-a-second-reading-of-the-new-scenarios.md) | A second reading of the scenarios `restore` and `site-list` |
+| [3700](3700-E10-an-argument-that-was-taken-for-a-code.md) | E10: an argument that was taken for a level's code |
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
+| [3701](3701-K12-printed-numbers-and-small-counts.md) | K12: printed numbers and small counts |
+| [3702](3702-K11-the-range-of-a-cancelled-mean.md) | K11: the range of a cancelled mean |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
+| [2817](2817-E21-a-remainder-that-was-none.md) | E21: `%%` gave no remainder, and `1 ^ NaN` no value |
+| [2818](2818-C30-yes-and-no-were-unseen-levels.md) | C30: `yes` and `no` were scored as unseen levels |
+| [2819](2819-C31-days-met-a-model-of-ticks.md) | C31: Days met a model that was fitted on ticks |
+| [2820](2820-M20-a-withheld-dataset-did-not-exist.md) | M20: Python said that a withheld dataset does not exist |
+| [2821](2821-C32-a-lender-without-the-cohort-set-its-bins.md) | C32: A lender with no row of a cohort set the size of its bins |
+| [2822](2822-T50-a-flipped-seal-kept-a-site-down.md) | T50: A flipped bit in one seal kept a site down |
+| [2823](2823-M21-repeats-of-a-cancelled-job.md) | M21: Repeats of a cancelled job |
+| [2824](2824-C33-a-mode-that-hidden-rows-outnumber.md) | C33: A mode that hidden rows outnumber |
+| [2825](2825-C34-nat-changed-a-saved-models-scores.md) | C34: The text `NAT` changed a saved model's scores |
+| [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
+| [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
+| [3901](3901-T35-the-blame-for-a-full-heap-was-not-saved.md) | T35: The blame for a full heap was not saved |
+| [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) | M11: `doctor` passed checks that it had not made |
+| [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
+| [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
+| [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |

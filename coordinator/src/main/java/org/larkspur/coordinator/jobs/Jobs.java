@@ -109,6 +109,12 @@ public final class Jobs implements Leadership, AutoCloseable {
         return inFlight.submit(request, requestId, () -> accept(request, requestId));
     }
 
+    /** @param requestId may be null */
+    public boolean wasAccepted(AnalystId analyst, String requestId) {
+        checkLead();
+        return ledger.requested(analyst, requestId).isPresent();
+    }
+
     private JobId accept(JobRequest request, String requestId) throws IOException, InterruptedException {
         AnalystId analyst = request.submission().analyst();
         Dispatcher leading = leading();
@@ -224,6 +230,12 @@ public final class Jobs implements Leadership, AutoCloseable {
     /** Call it if the process is about to exit of this failure. */
     public void dying(Throwable cause) {
         suspects.died(cause);
+    }
+
+    /** Whether this leader runs that attempt, or has yet to. Takes no lock. */
+    public boolean isPending(AttemptId attempt) {
+        Dispatcher current = dispatcher;
+        return current != null && current.isPending(attempt);
     }
 
     public JobLoad load() {
