@@ -942,3 +942,5 @@ One entry for each bug, under its id.
 | [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
+| [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) | T38: A flipped digit in the served ranges refused every masked product |
+| [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) | M13: An upgrade step left a revoked key in |

@@ -1,27 +1,36 @@
 package org.larkspur.masked;
 
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.joint.JointGate;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The ends of the ranges of rows that this site has served as a host. They bind every dataset with the same keys, since a
  * fragment may read any, and in every version, since a new one may hold the same rows. The files are on both disks,
- * because a site that has lost either one holds the same rows again.
+ * because a site that has lost either one holds the same rows again. Each has its checksum in its name, so a damaged one is
+ * put right from its twin of that name, and never from an older one.
  */
 final class ServedRanges {
+    private static final Logger LOG = LoggerFactory.getLogger(ServedRanges.class);
+    private static final String CHECKSUM = ".sha256-";
+
     private final List<Path> folders;
 
     ServedRanges(Path markFolder, Path stateFolder) throws IOException {
@@ -41,8 +50,10 @@ final class ServedRanges {
                 .formatted(holding.keys().high(), holding.keys().low());
         NavigableSet<Long> ends = new TreeSet<>();
         NavigableSet<Long> unproven = new TreeSet<>();
+        Set<Set<Long>> copies = new HashSet<>();
         for (Path folder : folders) {
             NavigableSet<Long> copy = endsIn(folder, suffix, holding);
+            copies.add(copy);
             ends.addAll(copy);
             Stream.of(first, first + rows).filter(end -> !copy.contains(end)).forEach(unproven::add);
         }
@@ -52,27 +63,68 @@ final class ServedRanges {
             return false;
         }
         ends.addAll(List.of(first, first + rows));
-        for (Path folder : folders) {
-            if (!endsIn(folder, suffix, holding).equals(ends)) {
-                JsonFile.write(folder.resolve(version.name() + suffix), ends);
-            }
+        if (!copies.equals(Set.of(ends))) {
+            replace(version, suffix, ends);
         }
         return true;
     }
 
-    private static NavigableSet<Long> endsIn(Path folder, String suffix, Holding holding) throws IOException {
-        NavigableSet<Long> ends = new TreeSet<>(List.of(0L, holding.rows()));
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + suffix)) {
-            for (Path file : files) {
-                try {
-                    ends.addAll(List.of(JsonFile.read(file, Long[].class)));
-                } catch (IOException e) {
-                    throw new IOException(file + " cannot be read. Copy the one of that name from the other disk", e);
+    /** The earlier files go only once both disks have all that they held. */
+    private void replace(DataVersion version, String suffix, Set<Long> ends) throws IOException {
+        String text = ends + "\n";
+        String name = version.name() + CHECKSUM + Sha256.hex(text) + suffix;
+        for (Path folder : folders) {
+            Durable.write(folder.resolve(name), text.getBytes(StandardCharsets.UTF_8));
+        }
+        for (Path folder : folders) {
+            for (Path file : filesIn(folder, suffix)) {
+                if (!file.endsWith(name)) {
+                    Files.delete(file);
                 }
             }
-        } catch (DirectoryIteratorException e) {
-            throw e.getCause();
+        }
+    }
+
+    private NavigableSet<Long> endsIn(Path folder, String suffix, Holding holding) throws IOException {
+        NavigableSet<Long> ends = new TreeSet<>(List.of(0L, holding.rows()));
+        for (Path file : filesIn(folder, suffix)) {
+            try {
+                ends.addAll(read(file));
+            } catch (IOException _) {
+                ends.addAll(restore(file));
+            }
         }
         return ends;
+    }
+
+    private List<Long> restore(Path damaged) throws IOException {
+        Path otherFolder = folders.get(1 - folders.indexOf(damaged.getParent()));
+        Path twin = otherFolder.resolve(damaged.getFileName());
+        try {
+            List<Long> ends = read(twin);
+            Durable.copy(twin, damaged);
+            LOG.warn("{} was damaged, and has been copied from {}", damaged, twin);
+            return ends;
+        } catch (IOException e) {
+            throw new IOException(damaged + " cannot be read, nor put right from " + twin, e);
+        }
+    }
+
+    /** A file from before 0.3.0 has no checksum. */
+    private static List<Long> read(Path file) throws IOException {
+        String text = Files.readString(file);
+        String name = file.getFileName().toString();
+        if (name.contains(CHECKSUM) && !name.contains(CHECKSUM + Sha256.hex(text))) {
+            throw new IOException(file + " fails its checksum");
+        }
+        return List.of(JsonFile.parse(text.getBytes(StandardCharsets.UTF_8), Long[].class));
+    }
+
+    private static List<Path> filesIn(Path folder, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(suffix)).toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 }

@@ -59,12 +59,39 @@ class ServedRangesTest {
     }
 
     @Test
-    void aDamagedRecordAdmitsNothing() throws IOException {
+    void aDamagedRecordWithoutASoundTwinAdmitsNothing() throws IOException {
         assertThat(admits(0, 400)).isTrue();
-        try (Stream<Path> files = Files.list(marks.resolve("served-ranges"))) {
-            Files.writeString(files.findAny().orElseThrow(), "[0, 4");
-        }
+        Files.writeString(onlyFileOn(marks), "[0, 4");
+        Files.writeString(onlyFileOn(state), "[0, 420, 1000]");
         assertThatIOException().isThrownBy(() -> admits(420, 1000));
+
+        Files.delete(onlyFileOn(state));
+        assertThatIOException().isThrownBy(() -> admits(420, 1000));
+    }
+
+    @Test
+    void aFlippedDigitIsPutRightFromTheOtherDisk() throws IOException {
+        assertThat(admits(0, 400)).isTrue();
+        for (Path file : List.of(onlyFileOn(marks), onlyFileOn(state))) {
+            String sound = Files.readString(file);
+            Files.writeString(file, sound.replace("400", "401"));
+
+            assertThat(admits(0, 400)).isTrue();
+            assertThat(file).hasContent(sound);
+        }
+    }
+
+    @Test
+    void filesWithoutAChecksumStillBindAndAreReplaced() throws IOException {
+        for (String version : List.of("300", "600")) {
+            Path old = marks.resolve("served-ranges/" + version + "-" + "0".repeat(32) + ".json");
+            Files.writeString(old, "[ 0, " + version + ", 1000 ]\n");
+        }
+        assertThat(admits(0, 320)).isFalse();
+        assertThat(admits(0, 300)).isTrue();
+
+        assertThat(onlyFileOn(marks)).hasSameBinaryContentAs(onlyFileOn(state));
+        assertThat(admits(0, 620)).isFalse();
     }
 
     @Test
