@@ -96,7 +96,7 @@ def _halves_by_lender(cohorts: Sequence[Cohort], part: Bin) -> Iterator[Matrix]:
 def _bulk_and_strays(cell: Cell) -> list[Cell]:
     """A few rows may stretch a cell far beyond where the rest are known to lie."""
     strays = 2 * (THRESHOLD - 1)
-    if cell.bulk is None or cell.pure or cell.count <= strays:
+    if cell.bulk is None or cell.pure or not cell.bin.is_interval or cell.count <= strays:
         return [cell]
     return [Cell(Bin(*cell.bulk), cell.count - strays), replace(cell, count=strays)]
 

@@ -15,7 +15,9 @@ REMEDIES = {
     "DOMINATED_CELL": "One or two rows outweigh the rest at that lender. Try winsorize=0.01, or a logarithm.",
     "NEARLY_CONSTANT": "All but a few of that lender's rows have one value. Leave the column out, or widen `where`.",
 }
-KEEP_APART = "To keep them apart, use fewer folds, cut `where` by fewer columns, or leave out the lender that has those rows."
+FEWER_PARTS = "use fewer folds, cut `where` by fewer columns, or leave out the lender that has those rows"
+KEEP_APART = f"To keep them apart, {FEWER_PARTS}."
+TYPED_FILL = "Give impute=<a number> only at sites that admit any script."
 UNSTABLE = (
     "Some columns may depend on others, or a level may have only one class of the label. "
     "Leave one out of `columns`, raise `min_frequency`, add a penalty, or loosen `tolerance`."
@@ -82,6 +84,14 @@ def unfilled(variable: Variable) -> str:
     return f"'{variable.name}' has missing values, and this model has nothing to fill them with"
 
 
+def lost_edges(variable: Variable) -> TooFewRows:
+    return TooFewRows(
+        f"the sites allow no edge of '{variable.name}' beside another column: an earlier column orders the rows nearly "
+        "alike, or some segment, fold or append has too few rows",
+        f"Use that earlier column in its place, or ask the owners to put this one first. Otherwise {FEWER_PARTS}.",
+    )
+
+
 def warn(variable: Variable, problem: str, detail: str) -> None:
     if problem == "had its levels merged by their order":
         _arguments.warn(
@@ -103,6 +113,9 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "
             "at some lender. Keep it a number, or ask the owners to pool its rare values."
         )
+    elif problem == "has lost its edges":
+        refusal = lost_edges(variable)
+        _arguments.warn(f"{refusal.message}. {refusal.hint}")
     elif problem == "has levels that cannot be kept apart":
         _arguments.warn(f"bins were merged: {_inseparable(variable, detail)}. {KEEP_APART}")
     elif problem == "has numbers beyond the last edge":
@@ -166,7 +179,7 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has missing values":
             return ScriptError(f"'{name}' {problem}", 'Give impute="auto", or filter them out.')
         case "has missing values, and no fill":
-            return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=\"fixed\" or impute=<a number>.")
+            return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=\"fixed\". {TYPED_FILL}")
         case "has infinite values":
             return ScriptError(
                 f"'{name}' {problem}",
@@ -196,6 +209,8 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has levels that cannot be kept apart":
             remedy = "Give merge_levels=True to let them share a coefficient."
             return TooFewRows(_inseparable(variable, detail), f"{remedy} {KEEP_APART}")
+        case "has lost its edges":
+            return lost_edges(variable)
         case "has many rows on the edges of its bins":
             return TooFewRows(
                 f"'{name}' has no bins at sites that approve their scripts: it must take those of its column, or of "
@@ -206,12 +221,12 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has no mean that the sites release":
             return TooFewRows(
                 f"the gaps of '{name}' cannot be filled with its mean, which would tell of a few rows at some lender",
-                'Give impute=<a number>, impute="median" or impute="fixed", or widen `where`.',
+                f'Give impute="median" or impute="fixed", or widen `where`. {TYPED_FILL}',
             )
         case "has too few rows for a fill":
             return TooFewRows(
                 f"'{name}' has missing values, and some lender has too few rows to learn a fill from",
-                f'Give impute=<a number>, or "fillna({expression}, <a number>)", or widen `where`.',
+                f'Widen `where`, or try impute="fixed". {TYPED_FILL}',
             )
         case "does not keep the order of its rows":
             return TooFewRows(

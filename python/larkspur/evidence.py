@@ -1,11 +1,12 @@
 """Weights of evidence and information values. The functions are methods of `Client`."""
 
+import math
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments
+from . import _arguments, _faults
 from ._bins import Bins, bin_arguments, listed_cells, warn_if_moved
 from ._labels import table
 from ._library import Call, unpacked, unstacked
@@ -48,7 +49,11 @@ def woe(
 ) -> WeightOfEvidence:
     """A bin's weight is the logarithm of its share of the non-events over its share of the events."""
     call = Call(Snapshot(client), dataset, where)
-    return _evidence(call, [call.selection.variable(column)], label, bins, monotonic)[0]
+    variable = call.selection.variable(column)
+    (found,) = _evidence(call, [variable], label, bins, monotonic)
+    if math.isnan(found.iv):
+        raise _faults.lost_edges(variable)
+    return found
 
 
 @restarting
@@ -64,11 +69,15 @@ def information_values(
     monotonic: bool = False,
     where: str | None = None,
 ) -> Any:
-    """Each column's information value, as `woe` gives it, the largest first."""
+    """Each column's information value, as `woe` gives it, the largest first. One that the sites refuse is NaN, and comes last."""
     call = Call(Snapshot(client), dataset, where)
     variables = call.selection.variables(columns, but=[label])
-    found = zip(variables, _evidence(call, variables, label, bins, monotonic))
-    ranked = {variable.name: one for variable, one in sorted(found, key=lambda pair: -pair[1].iv)}
+    found = list(zip(variables, _evidence(call, variables, label, bins, monotonic)))
+    for variable, one in found:
+        if math.isnan(one.iv):
+            _faults.warn(variable, "has lost its edges", "")
+    found.sort(key=lambda pair: math.inf if math.isnan(pair[1].iv) else -pair[1].iv)
+    ranked = {variable.name: one for variable, one in found}
     frame = {
         "iv": [one.iv for one in ranked.values()],
         "bins": [len(one.table) for one in ranked.values()],
@@ -100,7 +109,9 @@ def _evidence(call: Call, variables: list[Variable], label: str, bins: Bins, mon
             found.append(WeightOfEvidence(bin_table(variable, parts, frame), iv, resolution, event))
     asked_for_more = not np.array_equal(bins, 1)
     if whole := [
-        f"'{variable.name}'" for variable, one in zip(variables, found) if len(one.table) == 1 and asked_for_more
+        f"'{variable.name}'"
+        for variable, one in zip(variables, found)
+        if len(one.table) == 1 and asked_for_more and not math.isnan(one.iv)
     ]:
         _arguments.warn(
             f"no two bins of {', '.join(whole)} have 50 rows of each class at every lender, "

@@ -104,6 +104,11 @@ def means(
     group = call.selection.variable(by)
     result = call.run("means", {"columns": call.columns(variables), "by": call.column("grouping", group), **grouping})
     parts, counts = _counted_bins(result, bins)
+    is_one_level = not parts[0].is_interval and len(parts[0].codes) + parts[0].missing == 1
+    if len(parts) == 1 and not is_one_level and not np.array_equal(bins, 1):
+        _arguments.warn(
+            f"no two bins of '{group.name}' have enough rows at every lender, so these are the whole cohort's means"
+        )
     taken = ["count"] if group.levels else ["count", "lower", "upper"]
     return bin_table(group, parts, {"count": counts} | _means(variables, result, taken))
 

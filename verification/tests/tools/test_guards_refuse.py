@@ -177,9 +177,73 @@ def test_a_condition_makes_no_non_event_of_a_row_without_an_outcome(client):
     assert_matches_statsmodels(model, LOANS.assign(bad=LOANS.status == "bad"))
 
 
-def test_a_quantile_is_not_taken_from_the_other_lenders_if_one_counts_nothing(tmp_path):
-    balance = np.random.default_rng(20).lognormal(8.2, 0.8, 6000).round(2)
-    cards = pd.DataFrame({"balance": balance, "owed": np.r_[balance[:-1], 77]})
-    with cluster_of(tmp_path, {"north": cards[:3000], "south": cards[3000:]}, LIBRARY) as cluster:
-        quartile = larkspur.connect(cluster.folder).describe("loans").loc["owed", "25%"]
-    assert np.isnan(quartile) or quartile == pytest.approx(cards.owed.quantile(0.25), rel=0.1)
+def _cards():
+    random, rows = np.random.default_rng(20), 6000
+    balance, south = random.lognormal(8.2, 0.8, rows).round(2), np.arange(rows) >= 3000
+    cards = pd.DataFrame({"balance": balance, "owed": np.r_[balance[:-1], 77], "term": np.tile(["long", "short"], 3000)})
+    cards["net"] = (balance**0.9 + random.normal(0, 1, rows)).round(2)
+    cards["salary"] = np.where(random.random(rows) < 0.3, np.nan, random.lognormal(10, 0.5, rows).round())
+    cards["patchy"] = (cards.salary**0.9 + random.normal(0, 3, rows)).round()
+    cards["bad"] = 1 * (random.logistic(size=rows) < np.log(balance) - 8.5)
+    cards["risk"] = random.random(rows).round(5)
+    cards["opened"] = pd.Timestamp("2020-01-01") + pd.to_timedelta(random.integers(0, 730, rows), "D")
+    # The south has a refund on ten long loans and sixty short ones, and no other fee. It has a limit on ten long loans.
+    cards["fee"] = np.where(south | (random.random(rows) < 0.2), 0, random.uniform(1000, 9000, rows).round())
+    cards.loc[[*range(3000, 3020, 2), *range(3001, 3120, 2)], "fee"] = -5
+    cards["limit"] = np.where(south, np.nan, random.uniform(1000, 9000, rows).round())
+    cards.loc[3200:3218:2, "limit"] = 8800
+    return cards
+
+
+CARDS = _cards()
+
+
+@pytest.fixture(scope="module")
+def issuers(tmp_path_factory):
+    policy = LIBRARY | {"segments": {"loans": {"term": [], "opened": ["2021-01-01"]}}}
+    with cluster_of(tmp_path_factory.mktemp("cards"), {"north": CARDS[:3000], "south": CARDS[3000:]}, policy) as cluster:
+        yield larkspur.connect(cluster.folder)
+
+
+def test_a_quantile_is_not_taken_from_the_other_lenders_if_one_counts_nothing(issuers):
+    quartile = issuers.describe("loans", ["balance", "owed"]).loc["owed", "25%"]
+    assert np.isnan(quartile) or quartile == pytest.approx(CARDS.owed.quantile(0.25), rel=0.1)
+
+
+def test_a_lender_that_counts_nothing_in_one_cohort_makes_no_shift(issuers):
+    assert issuers.psi("loans", "fee", actual=LONG).psi < 0.02
+
+
+def test_nor_do_gaps_that_are_counted_apart_in_only_one_cohort(issuers):
+    with pytest.raises(errors.TooFewRows, match="no two bins"):
+        issuers.psi("loans", "limit", expected='term == "short"', actual=LONG)
+
+
+@pytest.mark.parametrize("column", ["net", "patchy"])
+def test_a_number_that_orders_the_rows_like_an_earlier_one_is_refused_by_name(issuers, column):
+    said = f"allow no edge of '{column}'"
+    with pytest.raises(errors.TooFewRows, match=said):
+        issuers.means("loans", "risk", by=column)
+    with pytest.raises(errors.TooFewRows, match=said):
+        issuers.woe("loans", column, "bad")
+    with pytest.warns(UserWarning, match=said):
+        found = issuers.information_values("loans", "bad", [column, "balance"]).iv
+    assert list(found.index) == ["balance", column] and found["balance"] > 0.3 and np.isnan(found[column])
+    assert issuers.means("loans", "risk", by=column, bins=1)["count"].sum() == len(CARDS)
+
+
+@pytest.mark.parametrize("encoding", ["woe", "onehot"])
+def test_a_fit_says_that_it_has_only_the_gaps_of_such_a_number(issuers, encoding):
+    with pytest.warns(UserWarning, match="allow no edge of 'patchy'"):
+        logit(issuers, "patchy", encoding=encoding)
+
+
+def test_means_say_that_a_few_rows_have_left_one_bin(issuers):
+    with pytest.warns(UserWarning, match="no two bins of 'limit'"):
+        assert len(issuers.means("loans", "risk", by="limit")) == 1
+
+
+def test_a_test_that_sets_one_days_rows_apart_is_denied_with_the_test_to_use(issuers):
+    assert issuers.count("loans", where='opened < "2021-01-01"') == (CARDS.opened < "2021-01-01").sum()
+    with pytest.raises(errors.PolicyDenied, match="with < or >="):
+        issuers.count("loans", where='opened <= "2021-01-01"')

@@ -113,7 +113,7 @@ public enum Refusal implements Answer {
     SMALL_SEGMENT(
             ErrorCode.POLICY_DENIED,
             "the site's declared segments and this job's folds, taken together, cut its rows into parts of which one is too small, even if this job leaves it out",
-            "Use fewer folds, or no segments. Or ask the site's owner, whose log names the part, for fewer or coarser 'segments', with rare levels pooled and rare gaps filled."),
+            "Use fewer folds, or no segments. Test a cut point with < or >=, since any other test makes a part of the rows that lie on it. Or ask the site's owner, whose log names the part, for fewer or coarser 'segments', with rare levels pooled and rare gaps filled."),
     SMALL_BATCH(
             ErrorCode.POLICY_DENIED,
             "the site's latest batches have too few new rows, in all or in one of its segments or folds",
