@@ -1,6 +1,7 @@
 package org.larkspur.cli.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,9 +12,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.DoublePredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Cells;
@@ -56,11 +59,21 @@ class CoincidingGroupsTest {
 
     /** A flag that nearly repeats some levels in the whole book is a near copy, which no job can use. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "LEVELS_AND_FLAG")
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"LEVELS_AND_FLAG", "CODES_AND_FLAG"})
     void noTotalsDifferByThatBorrower(Pair pair) throws IOException {
         try (Lender north = new Lender(root.resolve("north"), 50, "", bookOf(pair, ODD_ROW))) {
             means(north, Map.of("by", pair.first));
             means(north, Map.of("by", pair.second));
+
+            north.assertIncomesDifferByNoneOrEnough(0);
+        }
+    }
+
+    @Test
+    void aCodeWithSuchAUnionIsRefusedByName() throws IOException {
+        try (Lender north = new Lender(root.resolve("north"), 50, "", bookOf(Pair.CODES_AND_FLAG, ODD_ROW))) {
+            assertThatThrownBy(() -> means(north, Map.of("by", "debt"))).hasMessageContaining("has lost its edges");
+            means(north, Map.of("by", "bad"));
 
             north.assertIncomesDifferByNoneOrEnough(0);
         }
@@ -121,20 +134,47 @@ class CoincidingGroupsTest {
         }
     }
 
-    @Test
-    @KnownIssue(value = "X7: a flag is not held against a run of a number's bins", symptom = "1 rows lie between")
-    void noTotalsDifferByTheOneBorrowerWhoseFlagMissesAMiddleBand() throws IOException {
-        SortedMap<Long, Loan> book = bookOf(Pair.EDGE_AND_FLAG, -1);
-        book.replaceAll((row, old) -> {
-            boolean flagged = (old.debt() > 200 && old.debt() <= 1200) != (row == ODD_ROW);
-            return new Loan(old.id(), old.income(), old.debt(), old.home(), old.months(), flagged ? 1 : 0);
-        });
-        try (Lender north = new Lender(root.resolve("north"), 50, "", book)) {
-            means(north, Map.of("by", "debt"));
-            means(north, Map.of("by", "bad"));
+    @ParameterizedTest
+    @CsvSource({"1, 900", "1, 2100", "1, 100", "0, 900", "0, 2100"})
+    void noTotalsDifferByTheOneBorrowerWhoseFlagMissesAMiddleBand(int flag, double oddDebt) throws IOException {
+        try (Lender north = flagged(debt -> (debt > 600 && debt <= 1500) == (flag == 1), oddDebt)) {
+            north.assertIncomesDifferByNoneOrEnough(0);
+            assertThat(north.released.get("income")).hasSizeGreaterThan(15);
+        }
+    }
 
+    @Test
+    void aBandThatAFlagMarksExactlyKeepsItsEdges() throws IOException {
+        try (Lender north = flagged(debt -> debt > 600 && debt <= 1500, Double.NaN)) {
+            RowExpr debt = RowExpr.source(new DatasetName("loans"), 5).select(1);
+
+            assertThat(List.of(600.0, 1500.0))
+                    .map(edge ->
+                            LibraryBinsTest.incomeIn(debt.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(edge)), north))
+                    .hasOnlyElementsOfType(Cells.class);
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "X7: a flag is held against only one run of a number's bins", symptom = "1 rows lie between")
+    void norDoTheyByOneWhoseFlagMissesTwoBands() throws IOException {
+        try (Lender north = flagged(debt -> (debt > 300 && debt <= 900) || (debt > 1500 && debt <= 2000), 700)) {
             north.assertIncomesDifferByNoneOrEnough(0);
         }
+    }
+
+    /** There is one loan for each unit of debt. The incomes have been summed by the debt, and by the flag. */
+    private Lender flagged(DoublePredicate byDebt, double oddDebt) throws IOException {
+        SortedMap<Long, Loan> book = bookOf(Pair.EDGE_AND_FLAG, -1);
+        book.replaceAll((row, old) -> {
+            double debt = 1 + 7 * row % ROWS;
+            int bad = byDebt.test(debt) != (debt == oddDebt) ? 1 : 0;
+            return new Loan(old.id(), old.income(), debt, old.home(), old.months(), bad);
+        });
+        Lender north = new Lender(root.resolve("north"), 50, "", book);
+        means(north, Map.of("by", "debt"));
+        means(north, Map.of("by", "bad"));
+        return north;
     }
 
     private SortedMap<Long, Loan> bookOf(Pair pair, int oddRow) {

@@ -136,7 +136,7 @@ class LibraryDifferencesTest {
             return true;
         } catch (LarkspurException refused) {
             assertThat(refused)
-                    .hasMessageMatching(".*(segments|latest batches).*")
+                    .hasMessageMatching(".*(segments|latest batches|has lost its edges).*")
                     .hasMessageNotContaining("another job's");
             return false;
         }

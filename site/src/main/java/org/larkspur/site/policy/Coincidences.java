@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.PartRules;
 
 /**
@@ -29,21 +33,60 @@ final class Coincidences {
         this.partsHeld = partsHeld;
     }
 
-    /** Where each test nearly repeats a grouping to which it gives way. A test that divides no part is left out. */
+    /**
+     * Where each test nearly repeats a grouping to which it gives way, or ends a band that nearly repeats a flag. A test that divides
+     * no part is left out.
+     */
     Map<RowExpr, Optional<PartTally.Thin>> ofTests(Collection<RowExpr> tests) {
-        return compare(tests, test -> groupings.before(RecipeColumn.of(test, 0).storedBeneath()));
+        Map<RowExpr, BitSet> divided = partsDividedBy(tests);
+        Map<RowExpr, BitSet> ofFlags = partsDividedBy(divided.keySet().stream()
+                .flatMap(test -> flagsAgainst(test).stream())
+                .collect(Collectors.toSet()));
+        return compare(
+                divided,
+                (test, parts) -> Stream.concat(
+                        groupings.before(columnsOf(test)).stream()
+                                .map(other -> new OverlapTally(test, other, parts, threshold)),
+                        flagsAgainst(test).stream()
+                                .filter(ofFlags::containsKey)
+                                .flatMap(flag -> ofBands(test, flag, both(parts, ofFlags.get(flag))))));
     }
 
-    /** Where some union of a column's levels or codes does. */
+    /** Where some union of a column's levels or codes nearly repeats a coarser grouping. */
     Optional<PartTally.Thin> ofUnions(StoredColumn column) {
-        List<Grouping> own = List.of(groupings.of(column));
-        return compare(groupings.coarserThan(column), _ -> own).values().stream()
+        Grouping own = groupings.of(column);
+        return compare(
+                        partsDividedBy(groupings.coarserThan(column)),
+                        (test, parts) -> Stream.of(new OverlapTally(test, own, parts, threshold)))
+                .values()
+                .stream()
                 .flatMap(Optional::stream)
                 .findFirst();
     }
 
-    private Map<RowExpr, Optional<PartTally.Thin>> compare(
-            Collection<RowExpr> tests, Function<RowExpr, List<Grouping>> others) {
+    /** None unless the test is an edge. */
+    private List<RowExpr> flagsAgainst(RowExpr test) {
+        boolean isEdge = test.op().equals(new RowOp.Binary(BinaryOp.LESS_OR_EQUAL))
+                && test.input(1).op() instanceof RowOp.Constant;
+        return isEdge ? groupings.flagsBefore(columnsOf(test)) : List.of();
+    }
+
+    /** A flag for the scores from 600 to 700 is near no cut of the score, but it is near one of the scores up to 700. */
+    private Stream<OverlapTally> ofBands(RowExpr edge, RowExpr flag, BitSet parts) {
+        RowExpr number = edge.input(0);
+        RowExpr beyond = RowExpr.constant(Double.NEGATIVE_INFINITY);
+        return Stream.of(
+                        number.zip(BinaryOp.GREATER, edge.input(1)).choose(beyond, number),
+                        edge.choose(beyond, number.map(UnaryOp.NEGATE)))
+                .map(side -> new OverlapTally(flag, new Grouping.Bands(side), parts, threshold));
+    }
+
+    private static Set<StoredColumn> columnsOf(RowExpr test) {
+        return RecipeColumn.of(test, 0).storedBeneath();
+    }
+
+    /** The parts that have rows on both sides of each test, if any has. */
+    private Map<RowExpr, BitSet> partsDividedBy(Collection<RowExpr> tests) {
         Map<RowExpr, List<PartTally>> sides = new HashMap<>();
         tests.forEach(test -> sides.put(
                 test,
@@ -51,18 +94,24 @@ final class Coincidences {
                         .map(side -> new PartTally(side, division, new PartRules(1), 0))
                         .toList()));
         division.count(sides.values().stream().flatMap(List::stream).toList(), partsHeld);
+        Map<RowExpr, BitSet> divided = new HashMap<>();
+        sides.forEach((test, own) -> divided.put(
+                test, both(own.getFirst().partsWithRows(), own.getLast().partsWithRows())));
+        divided.values().removeIf(BitSet::isEmpty);
+        return divided;
+    }
+
+    private static BitSet both(BitSet some, BitSet others) {
+        BitSet both = (BitSet) some.clone();
+        both.and(others);
+        return both;
+    }
+
+    private Map<RowExpr, Optional<PartTally.Thin>> compare(
+            Map<RowExpr, BitSet> divided, BiFunction<RowExpr, BitSet, Stream<OverlapTally>> talliesOf) {
         Map<RowExpr, List<OverlapTally>> pairs = new HashMap<>();
-        sides.forEach((test, own) -> {
-            BitSet divided = own.getFirst().partsWithRows();
-            divided.and(own.getLast().partsWithRows());
-            if (!divided.isEmpty()) {
-                pairs.put(
-                        test,
-                        others.apply(test).stream()
-                                .map(other -> new OverlapTally(test, other, divided, threshold))
-                                .toList());
-            }
-        });
+        divided.forEach(
+                (test, parts) -> pairs.put(test, talliesOf.apply(test, parts).toList()));
         division.count(pairs.values().stream().flatMap(List::stream).toList(), partsHeld);
         Map<RowExpr, Optional<PartTally.Thin>> found = new HashMap<>();
         pairs.forEach((test, own) -> found.put(

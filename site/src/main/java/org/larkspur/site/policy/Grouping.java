@@ -13,6 +13,9 @@ sealed interface Grouping {
     /** A number, which may be cut at any {@link Edge}. */
     record Bins(RowExpr recipe, List<Double> cuts) implements Grouping {}
 
+    /** A number's bands on one side of an edge. Its value rises towards that edge, and is -Inf beyond it. */
+    record Bands(RowExpr recipe) implements Grouping {}
+
     /** It has one value in each of a number's declared segments. */
     record Cohorts(RowExpr recipe) implements Grouping {}
 }

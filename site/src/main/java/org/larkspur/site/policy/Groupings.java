@@ -55,6 +55,14 @@ final class Groupings {
         return entriesBefore(tested).map(Entry::grouping).toList();
     }
 
+    /** A test of each value of the flags among those. */
+    List<RowExpr> flagsBefore(Set<StoredColumn> tested) {
+        return before(tested).stream()
+                .flatMap(other ->
+                        other instanceof Grouping.Levels levels && isFlag(levels) ? testsOf(levels) : Stream.empty())
+                .toList();
+    }
+
     /**
      * The tests that no union of a column's levels or codes may nearly repeat. A region may be all but one row of several branches,
      * though no one branch is near it.
@@ -64,11 +72,9 @@ final class Groupings {
         return entriesBefore(Set.of(column))
                 .filter(entry -> hasUnions && (rankOf(entry) <= 1 || !column.hasLevelsIn(snapshot)))
                 .flatMap(entry -> switch (entry.grouping) {
-                    case Grouping.Levels(RowExpr value, int first, int gaps) ->
-                        IntStream.range(first, gaps)
-                                .mapToObj(code -> value.zip(BinaryOp.EQUAL, RowExpr.constant(code)));
+                    case Grouping.Levels levels -> testsOf(levels);
                     case Grouping.Cohorts _ -> cutsOf(entry.column);
-                    case Grouping.Bins _ -> Stream.empty();
+                    case Grouping.Bins _, Grouping.Bands _ -> Stream.empty();
                 })
                 .toList();
     }
@@ -77,6 +83,11 @@ final class Groupings {
         return inOrder.stream()
                 .takeWhile(entry -> entry.grouping instanceof Grouping.Cohorts || !tested.equals(Set.of(entry.column)))
                 .filter(entry -> !tested.contains(entry.column));
+    }
+
+    private static Stream<RowExpr> testsOf(Grouping.Levels levels) {
+        return IntStream.range(levels.first(), levels.gaps())
+                .mapToObj(code -> levels.recipe().zip(BinaryOp.EQUAL, RowExpr.constant(code)));
     }
 
     private Stream<RowExpr> cutsOf(StoredColumn column) {
@@ -91,7 +102,7 @@ final class Groupings {
             case Grouping.Cohorts _ -> 0;
             case Grouping.Levels _ when segments.isDeclared(entry.column) -> 0;
             case Grouping.Levels levels -> isFlag(levels) ? 1 : 2 + 1.0 / levels.gaps();
-            case Grouping.Bins _ -> isCode(entry.column) ? 3 : 4;
+            case Grouping.Bins _, Grouping.Bands _ -> isCode(entry.column) ? 3 : 4;
         };
     }
 

@@ -18,8 +18,8 @@ final class Overlap {
     private final Side inside = new Side();
     private final Side outside = new Side();
 
-    /** In order. Null once there are too many. */
-    private double[] values = {};
+    /** In order. Null once there are too many, and for bands. */
+    private double[] values;
 
     /** The lowest of some numbers, in order, and no more of them than the threshold. */
     private final class Lowest {
@@ -61,6 +61,7 @@ final class Overlap {
     Overlap(Grouping other, int threshold) {
         this.other = other;
         this.threshold = threshold;
+        this.values = other instanceof Grouping.Bands ? null : new double[0];
     }
 
     void add(boolean passesTest, double value) {
@@ -68,7 +69,7 @@ final class Overlap {
         side.rows++;
         if (Double.isNaN(value)) {
             side.gaps++;
-        } else if (other instanceof Grouping.Bins) {
+        } else if (other instanceof Grouping.Bins || other instanceof Grouping.Bands) {
             side.lowest.add(value);
             side.negatedHighest.add(-value);
         }
@@ -87,6 +88,9 @@ final class Overlap {
 
     /** Whether the distance is enough whatever rows are added. */
     boolean isSettled() {
+        if (other instanceof Grouping.Bands) {
+            return misplaced(outside, inside) + Math.min(inside.gaps, outside.gaps) >= threshold;
+        }
         return Math.min(inside.rows, outside.rows) >= threshold
                 && (values == null || distanceWith(new BitSet()) >= threshold)
                 && (!(other instanceof Grouping.Bins)
@@ -104,6 +108,9 @@ final class Overlap {
         }
         long most = Math.min(threshold - 1, smaller / 2);
         long distance = values == null ? 0 : distanceWith(pool());
+        if (other instanceof Grouping.Bands) {
+            distance = misplaced(outside, inside) + misplacedGaps(inside, outside);
+        }
         return (distance > 0 && distance <= most)
                 || (other instanceof Grouping.Bins bins
                         && (isNearCut(inside, outside, bins, most) || isNearCut(outside, inside, bins, most)));
@@ -152,10 +159,14 @@ final class Overlap {
         return distance;
     }
 
-    /** A few gaps share the top bin. A test that is exactly a cut must be one of the number's own edges, or one may lie beside it. */
+    /** A few gaps share the top bin, and many are a bin that either side may have. */
+    private long misplacedGaps(Side withoutTop, Side withTop) {
+        return withoutTop.gaps + withTop.gaps < threshold ? withoutTop.gaps : Math.min(withoutTop.gaps, withTop.gaps);
+    }
+
+    /** A test that is exactly a cut must be one of the number's own edges, or one may lie beside it. */
     private boolean isNearCut(Side low, Side high, Grouping.Bins bins, long most) {
-        long distance =
-                misplaced(low, high) + (low.gaps + high.gaps < threshold ? low.gaps : Math.min(low.gaps, high.gaps));
+        long distance = misplaced(low, high) + misplacedGaps(low, high);
         if (distance > 0 || low.rows == low.gaps || high.rows == high.gaps) {
             return distance > 0 && distance <= most;
         }
