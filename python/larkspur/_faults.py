@@ -202,7 +202,7 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
             asked, fixed = (edge_text(float(f"{float(fill):.9g}"), variable.kind) for fill in detail.split())
             return TooFewRows(
                 f"the gaps of '{name}' cannot be filled with {asked}: some lender has only a few of them, "
-                f"and sites that approve their scripts then take no fill but {fixed}",
+                f"or nearly the same as in another column, and sites that approve their scripts then take no fill but {fixed}",
                 f'Give impute="fixed" to fill them with {fixed}. Or bin the column with encoding="woe" or "onehot", '
                 "or leave out that lender, or ask its owner to fill the gaps.",
             )

@@ -107,7 +107,8 @@ def means(
     is_one_level = not parts[0].is_interval and len(parts[0].codes) + parts[0].missing == 1
     if len(parts) == 1 and not is_one_level and not np.array_equal(bins, 1):
         _arguments.warn(
-            f"no two bins of '{group.name}' have enough rows at every lender, so these are the whole cohort's means"
+            f"no two bins of '{group.name}' have enough rows, gaps and events at every lender, "
+            "so these are the whole cohort's means"
         )
     taken = ["count"] if group.levels else ["count", "lower", "upper"]
     return bin_table(group, parts, {"count": counts} | _means(variables, result, taken))

@@ -192,6 +192,10 @@ def _cards():
     cards.loc[[*range(3000, 3020, 2), *range(3001, 3120, 2)], "fee"] = -5
     cards["limit"] = np.where(south, np.nan, random.uniform(1000, 9000, rows).round())
     cards.loc[3200:3218:2, "limit"] = 8800
+    # One borrower has no rent on file, and one has savings of 0.
+    cards["rent"] = random.lognormal(7, 0.5, rows).round(2)
+    cards["savings"] = np.where(random.random(rows) < 0.3, np.nan, random.lognormal(8, 0.5, rows).round(2))
+    cards.loc[cards.dropna().index[:2], ["rent", "savings"]] = [[np.nan, 3000], [900, 0]]
     return cards
 
 
@@ -236,6 +240,22 @@ def test_a_number_that_orders_the_rows_like_an_earlier_one_is_refused_by_name(is
 def test_a_fit_says_that_it_has_only_the_gaps_of_such_a_number(issuers, encoding):
     with pytest.warns(UserWarning, match="allow no edge of 'patchy'"):
         logit(issuers, "patchy", encoding=encoding)
+
+
+@pytest.mark.parametrize("formula", ["salary / rent", "salary / savings", "log(savings)"])
+def test_nothing_is_summed_over_gaps_that_are_one_row_more_than_those_of_the_operands(issuers, formula):
+    with pytest.warns(UserWarning, match="missing"):
+        assert "(missing)" not in issuers.woe("loans", formula, "bad").table.index
+    assert issuers.means("loans", formula, by="bad")[formula].isna().all()
+    for options in {"impute": "mean"}, {"impute": "fixed", "missing_indicator": True}:
+        with pytest.raises(errors.TooFewRows):
+            logit(issuers, formula, **options)
+    assert_matches_statsmodels(logit(issuers, formula, impute="fixed"), CARDS)
+
+
+def test_gaps_that_are_exactly_those_of_the_operands_keep_their_bin(issuers):
+    table = issuers.woe("loans", "savings / salary", "bad").table
+    assert table["count"]["(missing)"] == (CARDS.savings / CARDS.salary).isna().sum()
 
 
 def test_means_say_that_a_few_rows_have_left_one_bin(issuers):

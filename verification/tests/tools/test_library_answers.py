@@ -1,6 +1,7 @@
 """Lawful answers of the library must not differ by one borrower, and ordinary work on the same rows must complete."""
 
 import json
+from contextlib import suppress
 from itertools import combinations, pairwise
 
 import larkspur
@@ -11,6 +12,7 @@ from larkspur import LogisticRegression, Ridge, errors
 from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.cluster import running_cluster
+from ..known.marks import known_issue
 from .credit import members
 from .test_library import POLICY, assert_matches_statsmodels
 
@@ -38,6 +40,7 @@ def _loans():
 
 
 LOANS = _loans()
+STATEMENTS = pd.DataFrame({"name": np.repeat(["Ann Lee", "Bo Chen"], 60), "spent": np.arange(120) * 37 % 101 + 500})
 
 
 @pytest.fixture(scope="module")
@@ -46,6 +49,7 @@ def cluster(tmp_path_factory):
     for number, site in enumerate(SITES):
         (folder / "data" / site).mkdir(parents=True)
         LOANS[3000 * number :][:3000].to_csv(folder / "data" / site / "loans.csv", index_label="key")
+    STATEMENTS.to_csv(folder / "data" / "north" / "statements.csv", index_label="key")
     (folder / "policy.json").write_text(json.dumps(POLICY))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield cluster
@@ -123,6 +127,20 @@ def test_the_few_rows_that_a_curve_lacks_stay_in_their_bin(client):
 def test_the_infinities_of_a_logarithm_join_its_lowest_bin(cluster):
     bins = np.split(call(cluster, "woe", columns="log(savings)", label="bad").outputs["bins"], 2)[0][:-1]
     assert_array_equal(bins[:, 3].cumsum(), [(LOANS.savings <= np.exp(upper)).sum() for upper in bins[:, 1]])
+
+
+@known_issue("K31: the rules count rows, and not people", symptom="her own mean was released")
+def test_no_mean_is_of_one_borrowers_many_rows(client):
+    with suppress(errors.TooFewRows, errors.PolicyDenied):
+        found = client.means("statements", "spent", by="name").spent
+        assert not np.isclose(found, STATEMENTS.spent[:60].mean(), rtol=1e-9).any(), "her own mean was released"
+
+
+@known_issue("K33: a mean less a histogram leaves the sum of a few rare values", symptom="the one row's value follows")
+def test_a_histogram_and_a_mean_do_not_give_a_rare_value(client):
+    counts, mean = client.histogram("loans", "late")["count"], client.describe("loans", ["late"])["mean"].item()
+    left_over = mean * ROWS - counts @ np.arange(len(counts))
+    assert left_over != pytest.approx(LOANS.late.max() - 2), "the one row's value follows"
 
 
 def test_no_bin_is_one_value_but_for_a_few_rows(client):

@@ -59,7 +59,9 @@ class CoincidingGroupsTest {
 
     /** A flag that nearly repeats some levels in the whole book is a near copy, which no job can use. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"LEVELS_AND_FLAG", "CODES_AND_FLAG"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"LEVELS_AND_FLAG", "CODES_AND_FLAG"})
     void noTotalsDifferByThatBorrower(Pair pair) throws IOException {
         try (Lender north = new Lender(root.resolve("north"), 50, "", bookOf(pair, ODD_ROW))) {
             means(north, Map.of("by", pair.first));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -37,7 +38,7 @@ final class Coincidences {
      * Where each test nearly repeats a grouping to which it gives way, or ends a band that nearly repeats a flag. A test that divides
      * no part is left out.
      */
-    Map<RowExpr, Optional<PartTally.Thin>> ofTests(Collection<RowExpr> tests) {
+    Map<RowExpr, Optional<PartTally.Thin>> ofTests(Collection<RowExpr> tests, Predicate<RowExpr> isOfCurve) {
         Map<RowExpr, BitSet> divided = partsDividedBy(tests);
         Map<RowExpr, BitSet> ofFlags = partsDividedBy(divided.keySet().stream()
                 .flatMap(test -> flagsAgainst(test).stream())
@@ -45,7 +46,9 @@ final class Coincidences {
         return compare(
                 divided,
                 (test, parts) -> Stream.concat(
-                        groupings.before(columnsOf(test)).stream()
+                        Stream.concat(
+                                        groupings.before(columnsOf(test)).stream(),
+                                        isOfCurve.test(test) ? groupings.ofOperands(columnsOf(test)) : Stream.empty())
                                 .map(other -> new OverlapTally(test, other, parts, threshold)),
                         flagsAgainst(test).stream()
                                 .filter(ofFlags::containsKey)

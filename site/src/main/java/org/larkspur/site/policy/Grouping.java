@@ -16,6 +16,6 @@ sealed interface Grouping {
     /** A number's bands on one side of an edge. Its value rises towards that edge, and is -Inf beyond it. */
     record Bands(RowExpr recipe) implements Grouping {}
 
-    /** It has one value in each of a number's declared segments. */
+    /** It has one value in each group, such as each of a number's declared segments. */
     record Cohorts(RowExpr recipe) implements Grouping {}
 }

@@ -4,7 +4,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.store.Snapshot;
 
 /** Reads from recipes the bins, edges, levels and flags of one column by which other columns are summed or counted. */
@@ -16,16 +18,17 @@ record GroupingTests(Splits splits, Snapshot snapshot, Segments segments) {
 
     /**
      * @param factors tests and stored columns
-     * @param onlyCounts a number's gaps may then be told apart, since its mean needs their count
+     * @param onlyCounts a stored number's gaps may then be told apart, since its mean needs their count
+     * @param isProbe it may then look for a curve's gaps too
      */
-    Set<RowExpr> among(List<RecipeColumn> factors, boolean onlyCounts) {
+    Set<RowExpr> among(List<RecipeColumn> factors, boolean onlyCounts, boolean isProbe) {
         List<RecipeColumn> found =
                 RecipeColumn.beneath(factors, step -> !step.step().op().isLogical() || isOfOneVariable(step)).stream()
                         .filter(this::isOfOneVariable)
                         .toList();
         Set<RowExpr> tests = new HashSet<>();
         found.stream()
-                .filter(test -> !onlyCounts || hasLevels(test))
+                .filter(test -> !onlyCounts || hasLevels(test) || (!isProbe && isGapsOfCurve(test)))
                 .forEach(test -> tests.add(
                         test.stored().isPresent() ? test.recipe().zip(BinaryOp.EQUAL, RowExpr.ONE) : test.recipe()));
         for (Split split :
@@ -41,6 +44,23 @@ record GroupingTests(Splits splits, Snapshot snapshot, Segments segments) {
         return tests;
     }
 
+    /** Whether one of the tests that {@link #among} gives is of a curve or a ratio. */
+    boolean isOfCurve(RowExpr test) {
+        return valuesOf(RecipeColumn.of(test, 0)).stream().anyMatch(value -> splits.isCurve(value.recipe()));
+    }
+
+    private boolean isGapsOfCurve(RecipeColumn test) {
+        return test.step().op().equals(new RowOp.Unary(UnaryOp.NOT))
+                ? isGapsOfCurve(test.inputs().getFirst())
+                : test.testsGaps() && isOfCurve(test.recipe());
+    }
+
+    private static List<RecipeColumn> valuesOf(RecipeColumn test) {
+        return test.logic().stream()
+                .filter(step -> !step.step().op().isLogical() && step.step().variesByRow())
+                .toList();
+    }
+
     private boolean hasLevels(RecipeColumn test) {
         return test.storedBeneath().stream().allMatch(column -> column.hasLevelsIn(snapshot));
     }
@@ -50,9 +70,7 @@ record GroupingTests(Splits splits, Snapshot snapshot, Segments segments) {
         if (!test.step().op().isLogical()) {
             return test.stored().filter(column -> column.hasLevelsIn(snapshot)).isPresent();
         }
-        List<RecipeColumn> values = test.logic().stream()
-                .filter(step -> !step.step().op().isLogical() && step.step().variesByRow())
-                .toList();
+        List<RecipeColumn> values = valuesOf(test);
         return values.size() == 1
                 && (test.storedBeneath().size() == 1
                         || splits.isNamed(values.getFirst().recipe()));

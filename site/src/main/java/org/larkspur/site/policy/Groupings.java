@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
@@ -53,6 +54,21 @@ final class Groupings {
     /** Those to which a test of a value that is made of these columns gives way. */
     List<Grouping> before(Set<StoredColumn> tested) {
         return entriesBefore(tested).map(Entry::grouping).toList();
+    }
+
+    /**
+     * A curve or a ratio also gives way to its own columns. If one borrower has no income, the gaps of {@code debt / income} are those
+     * of the debt and that borrower. If one has an income of 0, they are those of the inverse ratio and that borrower.
+     */
+    Stream<Grouping> ofOperands(Set<StoredColumn> operands) {
+        Stream<Grouping> gapsOfAny = operands.stream()
+                .sorted()
+                .map(column -> column.recipe().map(UnaryOp.IS_NAN))
+                .reduce((some, more) -> some.zip(BinaryOp.OR, more))
+                .filter(_ -> operands.size() > 1)
+                .stream()
+                .map(Grouping.Cohorts::new);
+        return Stream.concat(operands.stream().sorted().map(this::of), gapsOfAny);
     }
 
     /** A test of each value of the flags among those. */

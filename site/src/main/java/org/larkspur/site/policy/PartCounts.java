@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.Lineage;
@@ -109,17 +110,23 @@ final class PartCounts {
 
     /** Those of the tests that nearly coincide with another column's groups in some part. */
     Map<RowExpr, PartTally.Thin> coincidingAmong(
-            Set<RowExpr> tests, Division division, Segments segments, int threshold, Supplier<Coincidences> search) {
+            Set<RowExpr> tests,
+            Predicate<RowExpr> isOfCurve,
+            Division division,
+            Segments segments,
+            int threshold,
+            Supplier<Coincidences> search) {
         Lineage context = Lineage.of("coincidence")
                 .add(division.lineage())
                 .add(segments.lineage())
                 .build();
         BiFunction<String, RowExpr, Question> questionOf = (kind, recipe) ->
                 new Question(Lineage.of(kind).add(context).add(recipe.lineage()).build(), threshold);
+        Function<RowExpr, Question> ofTest = test -> questionOf.apply(isOfCurve.test(test) ? "curve" : "test", test);
         Map<RowExpr, PartTally.Thin> near = new HashMap<>();
         List<RowExpr> open = new ArrayList<>();
         for (RowExpr test : tests) {
-            Optional.ofNullable(findings.get(questionOf.apply("test", test)))
+            Optional.ofNullable(findings.get(ofTest.apply(test)))
                     .ifPresentOrElse(known -> known.ifPresent(place -> near.put(test, place)), () -> open.add(test));
         }
         if (!open.isEmpty()) {
@@ -127,15 +134,14 @@ final class PartCounts {
             Function<StoredColumn, Optional<PartTally.Thin>> ofUnions = column -> withRoom(unions)
                     .computeIfAbsent(questionOf.apply("unions", column.recipe()), _ -> coincidences.ofUnions(column));
             read(() -> coincidences
-                    .ofTests(open)
+                    .ofTests(open, isOfCurve)
                     .forEach((test, found) -> found.or(
                                     () -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
                                             .filter(tested -> tested.size() == 1)
                                             .flatMap(tested -> ofUnions.apply(
                                                     tested.iterator().next())))
                             .ifPresent(place -> near.put(test, place))));
-            open.forEach(test ->
-                    withRoom(findings).put(questionOf.apply("test", test), Optional.ofNullable(near.get(test))));
+            open.forEach(test -> withRoom(findings).put(ofTest.apply(test), Optional.ofNullable(near.get(test))));
         }
         return near;
     }

@@ -52,6 +52,7 @@ final class PartJudge {
     private final Screen screen;
     private final PartRules rules;
     private final ColumnRule columns;
+    private final GroupingTests grouping;
     private final Function<Table, PartCounts> counts;
 
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
@@ -69,6 +70,7 @@ final class PartJudge {
         this.counts = counts;
         this.columns = new ColumnRule(snapshot, segments, rules, counts);
         this.screen = screen;
+        this.grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
         this.partsOfJob = screen.conditions()
                 .map(all -> all.stream()
                         .flatMap(condition -> segments.cutBy(condition).stream())
@@ -140,14 +142,14 @@ final class PartJudge {
         }
         SummedSets summed = new SummedSets(fragment, filters, snapshot, columns);
         boolean onlyCounts = countsRows(fragment) && reach != GateProbe.Reach.JOB;
-        GroupingTests grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
         boolean sumsEachAlone = filters.isEmpty() && fragment.operands().size() == 1 && reach != GateProbe.Reach.JOB;
         Set<RowExpr> tests = grouping.among(
                 summed.testsAndColumnsBeneath(
                         sumsEachAlone
                                 ? roots.stream().filter(grouping::mixesColumns).toList()
                                 : roots),
-                onlyCounts);
+                onlyCounts,
+                GateProbe.is(fragment));
         if (cannotBeRead(steps)) {
             tests.removeIf(test -> cannotBeRead(RowExpr.inputsFirst(List.of(test))));
         }
@@ -219,6 +221,7 @@ final class PartJudge {
                                 && sum.splits.stream().noneMatch(refused::containsKey))
                         .flatMap(sum -> sum.tests.stream())
                         .collect(Collectors.toSet()),
+                grouping::isOfCurve,
                 division.plain(),
                 segments,
                 rules.threshold(),

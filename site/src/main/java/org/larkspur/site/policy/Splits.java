@@ -50,6 +50,13 @@ final class Splits {
                 || bases.values().stream().anyMatch(base -> base.recipe.equals(variable));
     }
 
+    /** Whether it is a curve or a ratio, either way up, for which the owner has not vouched. */
+    boolean isCurve(RowExpr variable) {
+        return isNamed(variable)
+                && !listed.contains(variable)
+                && StoredColumn.of(variable).isEmpty();
+    }
+
     List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot, Segments segments) {
         List<Split> found = new ArrayList<>();
         var _ = RecipeColumn.beneath(roots, step -> {

@@ -140,6 +140,18 @@ class VersionRuleTest {
         }
     }
 
+    /** The rows in which {@code b} is positive stand for a declared segment. The copy lacks the first of them. */
+    @Test
+    @KnownIssue(value = "K32: a near copy of only one segment of a dataset passes", symptom = "to raise a throwable")
+    void norDoesACopyOfOneSegment() throws Exception {
+        RowSource segment = Disks.rows(
+                LongStream.range(1, ROWS).filter(row -> Math.sin((double) (row * 'b' + 1)) > 0),
+                row -> Math.sin((double) (row * 'a' + 1)));
+        try (SiteStore store = SiteStore.open(underApprovals(), Map.of(Disks.LOANS, table("a b", SAME_KEYS, 0)))) {
+            assertThatThrownBy(() -> store.publish(Map.of(CLEAN, segment))).hasMessageContaining("TOO_FEW_ROWS");
+        }
+    }
+
     private StoreSettings underApprovals() throws IOException {
         Disks disks = new Disks(root);
         StoreSettings open = disks.settings(Duration.ZERO);
