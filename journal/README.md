@@ -919,3 +919,7 @@ One entry for each bug, under its id.
 | [2814](2814-I19-r-row-names-were-refused-without-their-setting.md) | I19: R's row names were refused without naming their setting |
 | [2815](2815-a-second-reading-of-the-remaining-changed-tests.md) | A second reading of the remaining changed tests |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
+| [3800](3800-C24-psi-left-out-a-lender.md) | C24: `psi` stated a shift that was not there |
+| [3801](3801-C25-a-number-without-edges-had-one-bin.md) | C25: Means by a number without edges were the whole cohort's |
+| [3802](3802-X14-a-ratios-gaps-and-one-more-row.md) | X14: A ratio's gaps were its numerator's and one borrower |
+| [3803](3803-X7-a-band-is-a-cut-beside-an-edge.md) | X7: A band is a cut among the rows on one side of an edge |

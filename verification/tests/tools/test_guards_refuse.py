@@ -256,6 +256,8 @@ def test_nothing_is_summed_over_gaps_that_are_one_row_more_than_those_of_the_ope
 def test_gaps_that_are_exactly_those_of_the_operands_keep_their_bin(issuers):
     table = issuers.woe("loans", "savings / salary", "bad").table
     assert table["count"]["(missing)"] == (CARDS.savings / CARDS.salary).isna().sum()
+    found = issuers.correlation("loans", ["sqrt(savings)", "risk"]).iloc[0, 1]
+    assert found == pytest.approx(np.sqrt(CARDS.savings).corr(CARDS.risk), rel=1e-9)
 
 
 def test_means_say_that_a_few_rows_have_left_one_bin(issuers):

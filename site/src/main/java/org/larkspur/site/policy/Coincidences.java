@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -38,7 +37,7 @@ final class Coincidences {
      * Where each test nearly repeats a grouping to which it gives way, or ends a band that nearly repeats a flag. A test that divides
      * no part is left out.
      */
-    Map<RowExpr, Optional<PartTally.Thin>> ofTests(Collection<RowExpr> tests, Predicate<RowExpr> isOfCurve) {
+    Map<RowExpr, Optional<PartTally.Thin>> ofTests(Collection<RowExpr> tests) {
         Map<RowExpr, BitSet> divided = partsDividedBy(tests);
         Map<RowExpr, BitSet> ofFlags = partsDividedBy(divided.keySet().stream()
                 .flatMap(test -> flagsAgainst(test).stream())
@@ -46,13 +45,20 @@ final class Coincidences {
         return compare(
                 divided,
                 (test, parts) -> Stream.concat(
-                        Stream.concat(
-                                        groupings.before(columnsOf(test)).stream(),
-                                        isOfCurve.test(test) ? groupings.ofOperands(columnsOf(test)) : Stream.empty())
+                        groupings.before(columnsOf(test)).stream()
                                 .map(other -> new OverlapTally(test, other, parts, threshold)),
                         flagsAgainst(test).stream()
                                 .filter(ofFlags::containsKey)
                                 .flatMap(flag -> ofBands(test, flag, both(parts, ofFlags.get(flag))))));
+    }
+
+    /** Where each test of a curve or a ratio nearly repeats a grouping of its own columns. */
+    Map<RowExpr, Optional<PartTally.Thin>> ofCurves(Collection<RowExpr> tests) {
+        return compare(
+                partsDividedBy(tests),
+                (test, parts) -> groupings
+                        .ofOperands(columnsOf(test))
+                        .map(own -> new OverlapTally(test, own, parts, threshold)));
     }
 
     /** Where some union of a column's levels or codes nearly repeats a coarser grouping. */

@@ -10,9 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.Lineage;
@@ -110,38 +108,51 @@ final class PartCounts {
 
     /** Those of the tests that nearly coincide with another column's groups in some part. */
     Map<RowExpr, PartTally.Thin> coincidingAmong(
+            Set<RowExpr> tests, Division division, Segments segments, int threshold, Supplier<Coincidences> search) {
+        Function<RowExpr, Question> ofUnionsOf = questionsOf("unions", division, segments, threshold);
+        return remembered(tests, questionsOf("test", division, segments, threshold), open -> {
+            Coincidences coincidences = search.get();
+            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions = column -> withRoom(unions)
+                    .computeIfAbsent(ofUnionsOf.apply(column.recipe()), _ -> coincidences.ofUnions(column));
+            Map<RowExpr, Optional<PartTally.Thin>> near = coincidences.ofTests(open);
+            near.replaceAll((test, found) ->
+                    found.or(() -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
+                            .filter(tested -> tested.size() == 1)
+                            .flatMap(tested -> ofUnions.apply(tested.iterator().next()))));
+            return near;
+        });
+    }
+
+    /** Those of the tests of curves and ratios that nearly coincide with their own columns' groups. */
+    Map<RowExpr, PartTally.Thin> nearTheirOperands(
+            Set<RowExpr> tests, Division division, Segments segments, int threshold, Supplier<Coincidences> search) {
+        return remembered(
+                tests,
+                questionsOf("curve", division, segments, threshold),
+                open -> search.get().ofCurves(open));
+    }
+
+    private static Function<RowExpr, Question> questionsOf(
+            String kind, Division division, Segments segments, int threshold) {
+        Lineage context =
+                Lineage.of(kind).add(division.lineage()).add(segments.lineage()).build();
+        return recipe -> new Question(
+                Lineage.of("coincidence").add(context).add(recipe.lineage()).build(), threshold);
+    }
+
+    private Map<RowExpr, PartTally.Thin> remembered(
             Set<RowExpr> tests,
-            Predicate<RowExpr> isOfCurve,
-            Division division,
-            Segments segments,
-            int threshold,
-            Supplier<Coincidences> search) {
-        Lineage context = Lineage.of("coincidence")
-                .add(division.lineage())
-                .add(segments.lineage())
-                .build();
-        BiFunction<String, RowExpr, Question> questionOf = (kind, recipe) ->
-                new Question(Lineage.of(kind).add(context).add(recipe.lineage()).build(), threshold);
-        Function<RowExpr, Question> ofTest = test -> questionOf.apply(isOfCurve.test(test) ? "curve" : "test", test);
+            Function<RowExpr, Question> questionOf,
+            Function<List<RowExpr>, Map<RowExpr, Optional<PartTally.Thin>>> search) {
         Map<RowExpr, PartTally.Thin> near = new HashMap<>();
         List<RowExpr> open = new ArrayList<>();
         for (RowExpr test : tests) {
-            Optional.ofNullable(findings.get(ofTest.apply(test)))
+            Optional.ofNullable(findings.get(questionOf.apply(test)))
                     .ifPresentOrElse(known -> known.ifPresent(place -> near.put(test, place)), () -> open.add(test));
         }
         if (!open.isEmpty()) {
-            Coincidences coincidences = search.get();
-            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions = column -> withRoom(unions)
-                    .computeIfAbsent(questionOf.apply("unions", column.recipe()), _ -> coincidences.ofUnions(column));
-            read(() -> coincidences
-                    .ofTests(open, isOfCurve)
-                    .forEach((test, found) -> found.or(
-                                    () -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
-                                            .filter(tested -> tested.size() == 1)
-                                            .flatMap(tested -> ofUnions.apply(
-                                                    tested.iterator().next())))
-                            .ifPresent(place -> near.put(test, place))));
-            open.forEach(test -> withRoom(findings).put(ofTest.apply(test), Optional.ofNullable(near.get(test))));
+            read(() -> search.apply(open).forEach((test, found) -> found.ifPresent(place -> near.put(test, place))));
+            open.forEach(test -> withRoom(findings).put(questionOf.apply(test), Optional.ofNullable(near.get(test))));
         }
         return near;
     }

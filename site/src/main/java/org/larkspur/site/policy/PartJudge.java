@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -45,7 +46,13 @@ final class PartJudge {
     private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
 
     /** The sets behind the fragment at one position of the step. */
-    private record Sum(int position, boolean isProbe, List<SummedSet> sets, List<Split> splits, Set<RowExpr> tests) {}
+    private record Sum(
+            int position,
+            boolean isProbe,
+            List<SummedSet> sets,
+            List<Split> splits,
+            Set<RowExpr> tests,
+            List<RowExpr> ofCurves) {}
 
     private final Snapshot snapshot;
     private final Segments segments;
@@ -153,7 +160,12 @@ final class PartJudge {
         if (cannotBeRead(steps)) {
             tests.removeIf(test -> cannotBeRead(RowExpr.inputsFirst(List.of(test))));
         }
-        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests);
+        // The library looks for a curve's zeros beside other columns, and sums nothing by them.
+        boolean onlyLooks = GateProbe.is(fragment) && reach != GateProbe.Reach.JOB;
+        List<RowExpr> ofCurves = tests.stream()
+                .filter(test -> !onlyLooks && grouping.isOfCurve(test))
+                .toList();
+        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests, ofCurves);
         if (reach == GateProbe.Reach.JOB) {
             // What is chance in each small part may be none in all of them together.
             sums.computeIfAbsent(divisionOf(fragment, own, cohort), _ -> new ArrayList<>())
@@ -188,7 +200,7 @@ final class PartJudge {
                     .filter(set -> lowestRowOf(set, each) < each.table().rows())
                     .toList();
             sums.computeIfAbsent(each, _ -> new ArrayList<>())
-                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests));
+                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests, ofCurves));
         }
         return Optional.empty();
     }
@@ -215,31 +227,32 @@ final class PartJudge {
                 division,
                 rules.threshold(),
                 partsHeld);
+        List<Sum> passed = sums.stream()
+                .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
+                        && sum.splits.stream().noneMatch(refused::containsKey))
+                .toList();
+        Division plain = division.plain();
+        Supplier<Coincidences> search =
+                () -> new Coincidences(plain, columns.groupingsOf(division.table()), rules.threshold(), partsHeld);
         Map<RowExpr, PartTally.Thin> near = known.coincidingAmong(
-                sums.stream()
-                        .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
-                                && sum.splits.stream().noneMatch(refused::containsKey))
-                        .flatMap(sum -> sum.tests.stream())
-                        .collect(Collectors.toSet()),
-                grouping::isOfCurve,
-                division.plain(),
+                passed.stream().flatMap(sum -> sum.tests.stream()).collect(Collectors.toSet()),
+                plain,
                 segments,
                 rules.threshold(),
-                () -> new Coincidences(
-                        division.plain(), columns.groupingsOf(division.table()), rules.threshold(), partsHeld));
+                search);
+        Map<RowExpr, PartTally.Thin> nearOperands = known.nearTheirOperands(
+                passed.stream().flatMap(sum -> sum.ofCurves.stream()).collect(Collectors.toSet()),
+                plain,
+                segments,
+                rules.threshold(),
+                search);
         Set<String> places = new TreeSet<>();
         for (Sum sum : sums) {
-            Optional<PartTally.Thin> ofSet =
-                    sum.sets.stream().filter(thin::containsKey).findFirst().map(thin::get);
+            Optional<PartTally.Thin> ofSet = firstAmong(sum.sets, thin);
             Refusal undivided = ofSet.isPresent() ? Refusal.NEARLY_CONSTANT : Refusal.CLOSE_BINS;
-            ofSet.or(() -> sum.splits.stream()
-                            .filter(refused::containsKey)
-                            .findFirst()
-                            .map(refused::get))
-                    .or(() -> sum.tests.stream()
-                            .filter(near::containsKey)
-                            .findFirst()
-                            .map(near::get))
+            ofSet.or(() -> firstAmong(sum.splits, refused))
+                    .or(() -> firstAmong(sum.tests, near))
+                    .or(() -> firstAmong(sum.ofCurves, nearOperands))
                     .ifPresent(place -> {
                         verdicts.set(sum.position, new Verdict.Refused(refusalOf(place, division, undivided)));
                         if (!sum.isProbe) {
@@ -248,6 +261,10 @@ final class PartJudge {
                     });
         }
         places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
+    }
+
+    private static <T> Optional<PartTally.Thin> firstAmong(Collection<T> own, Map<T, PartTally.Thin> found) {
+        return own.stream().filter(found::containsKey).findFirst().map(found::get);
     }
 
     private static Refusal refusalOf(PartTally.Thin thin, Division division, Refusal undivided) {

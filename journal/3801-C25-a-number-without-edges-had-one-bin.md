@@ -1,0 +1,20 @@
+# C25: Means by a number without edges were the whole cohort's
+
+**Found by** an independent model-run attempt to break the rule for groups that nearly coincide ([2812](2812-C22-a-quantile-without-one-lender.md)).
+
+**How it showed.** A net income came after the gross one. `means` by it gave one bin and no word, and `woe` an information value of 0 with a warning. If the column had gaps there were two bins, and no warning at all.
+
+**Cause.** The library merges bins until the sites allow them, and did not ask whether any edge was left.
+
+**Fix.** `hasLostItsEdges` compares the intervals that may be counted with those in which another column may be summed. `means` and `woe` then raise `TooFewRows` and name the column. `information_values` gives NaN and warns, so that one column does not end a screening.
+A fit warns, and leaves the column out or keeps its gaps, as before. To refuse it would end every scorecard on all columns. `means` also warns if anything else leaves it one bin.
+
+**Tests.** `test_a_number_that_orders_the_rows_like_an_earlier_one_is_refused_by_name` and those after it, in `test_guards_refuse.py`.
+`CoincidingGroupsTest` and `LibraryDifferencesTest` ran `means` by such columns, and now expect or allow this refusal.
+
+**Cost.** A call that gave one bin now fails, also where the cause is a small segment or append.
+
+## Two hints
+
+- Three hints advised `impute=<a number>`, which sites that need approvals refuse. They now put `"fixed"` first, and say where a number is taken.
+- `opened <= "2021-01-01"` was denied at a declared cut, while `<` passed. The denial is right: the two cohorts differ by one day's loans, of which there were under 50. Its hint and the manual now name the comparisons to use.
