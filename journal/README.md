@@ -923,3 +923,5 @@ One entry for each bug, under its id.
 | [3801](3801-C25-a-number-without-edges-had-one-bin.md) | C25: Means by a number without edges were the whole cohort's |
 | [3802](3802-X14-a-ratios-gaps-and-one-more-row.md) | X14: A ratio's gaps were its numerator's and one borrower |
 | [3803](3803-X7-a-band-is-a-cut-beside-an-edge.md) | X7: A band is a cut among the rows on one side of an edge |
+| [3804](3804-C26-levels-were-merged-by-their-size.md) | C26: Levels were merged by their size, and not by their risk |
+| [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 
 /**
  * The rows that an aggregate runs over: those of {@code base} in which no filter is zero. Filters are single columns,
@@ -42,5 +43,12 @@ public record Cohort(DatasetName base, List<RowExpr> filters) {
         Lineage.Builder hash = Lineage.of("cohort").add(base.name());
         filters.forEach(filter -> hash.add(filter.lineage()));
         return hash.build();
+    }
+
+    /** Whether it takes only other sites' rows. */
+    public boolean leavesOut(SiteId site) {
+        return filters.stream()
+                .anyMatch(filter -> filter.op() instanceof RowOp.HeldBy held
+                        && !held.sites().contains(site));
     }
 }

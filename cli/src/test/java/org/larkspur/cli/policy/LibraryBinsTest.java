@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
@@ -163,6 +165,26 @@ class LibraryBinsTest {
         Lender south = open("south", 1000);
 
         assertThat(fill(Map.of(), List.of(south))).as("the fill of south's gap").isEqualTo(fill(Map.of(), lenders));
+    }
+
+    /** The safest level has too few defaults to be counted, and is as small as the riskiest. */
+    @ParameterizedTest
+    @CsvSource({"50, 11000", "100, 12000"})
+    void aLevelJoinsTheNearestInRiskBesideASmallerLenderOrUnderAHigherThreshold(int threshold, int rowsOfSouth)
+            throws IOException {
+        int[] homes = {0, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5};
+        double[] risks = {0.01, 0.06, 0.15, 0.25, 0.35, 0.5};
+        home = row -> homes[row % homes.length];
+        isBad = row -> random.nextDouble() < risks[home.applyAsInt(row)];
+        lenders.add(new Lender(root.resolve("north"), threshold, "", withLoans(new TreeMap<>(), 12000)));
+        lenders.add(new Lender(root.resolve("south"), threshold, "", withLoans(new TreeMap<>(), rowsOfSouth)));
+
+        Matrix lines = output(
+                Consortium.run("woe", Map.of("data", "loans", "columns", "home", "label", "bad"), lenders), "bins");
+
+        assertThat(IntStream.range(0, risks.length)
+                        .mapToObj(line -> lines.get(line, 12) + " in " + lines.get(line, 13)))
+                .containsExactly("1.0 in 1.0", "2.0 in 1.0", "3.0 in 2.0", "4.0 in 3.0", "5.0 in 4.0", "6.0 in 5.0");
     }
 
     private static double fill(Map<String, Object> cohort, List<Lender> named) {

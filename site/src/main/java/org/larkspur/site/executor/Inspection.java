@@ -33,9 +33,15 @@ record Inspection(Optional<Verdict> objection, List<KeptName> keeps) {
             CohortName cohort = request.nameOf(fragment.cohort());
             inspect(request, fragment.cohort().filters(), cohort.unfiltered(), keeps);
             inspect(request, fragment.operands(), cohort, keeps);
+            // Another lender's rows may be cut more finely than this site's could be.
             FoldLimit.check(
                     request.rules(),
-                    fragment.roots(),
+                    fragment.cohort()
+                                    .leavesOut(request.table(fragment.cohort().base())
+                                            .holding()
+                                            .site())
+                            ? fragment.cohort().filters()
+                            : fragment.roots(),
                     cohort.rows(),
                     request.kept().folds());
             if ((long) fragment.resultRows() * fragment.resultCols() > MOST_CELLS

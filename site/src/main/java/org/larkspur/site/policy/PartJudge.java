@@ -135,9 +135,8 @@ final class PartJudge {
                 .toList();
         boolean isDivided = !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
-        boolean isElsewhere = fragment.cohort().filters().stream()
-                .anyMatch(filter -> filter.op() instanceof RowOp.HeldBy held
-                        && !held.sites().contains(division.table().holding().site()));
+        boolean isElsewhere =
+                fragment.cohort().leavesOut(division.table().holding().site());
         if (isElsewhere || confirmsBound(fragment, released, division.table())) {
             return Optional.empty();
         } else if (columns.readsNearCopy(fragment, roots)) {

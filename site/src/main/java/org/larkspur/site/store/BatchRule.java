@@ -28,14 +28,18 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
                 parts.add(part.with(
                         same.map(old -> RowHistory.parse(old.history())).orElse(RowHistory.FIRST)));
             } else {
-                parts.add(part.with(historyAfter(served.get(), directory.table(part.table()), next)));
+                parts.add(
+                        part.with(historyAfter(served.get(), last.orElseThrow(), directory.table(part.table()), next)));
             }
         }
         return new Publication(next.version(), List.copyOf(parts));
     }
 
-    /** Without a record, the tables that rule 7 remembers tell where the batches began. */
-    RowHistory historyOf(Part part) throws IOException {
+    /**
+     * Without a record, the tables that rule 7 remembers tell where the batches began. A last batch that would be held back today
+     * counts as old, since it has been served and the site could otherwise answer nothing.
+     */
+    RowHistory historyOf(Part part, Publication version) throws IOException {
         if (!part.history().isEmpty()) {
             return RowHistory.parse(part.history());
         }
@@ -46,7 +50,8 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
                 starts.add(firstRowAfter(old, table, part.dataset()));
             }
         }
-        starts.removeIf(row -> table.rows() - row < settings.threshold().getAsInt());
+        int least = leastBatch(table, version);
+        starts.removeIf(row -> table.rows() - row < least);
         return RowHistory.FIRST.withBatchesFrom(starts);
     }
 
@@ -81,15 +86,16 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
         return lastKey == 0 ? old.rows() : low <= old.rows() ? low : 0;
     }
 
-    private RowHistory historyAfter(Part served, SegmentedTable after, Publication next) throws IOException {
+    private RowHistory historyAfter(Part served, Publication last, SegmentedTable after, Publication next)
+            throws IOException {
         SegmentedTable before = directory.table(served.table());
         if (!settings.needsApprovals().getAsBoolean() && !after.beginsWith(before)) {
             // Any script could read the rows that have changed, so there is nothing left to hide.
             return RowHistory.FIRST;
         }
-        RowHistory earlier = historyOf(served);
+        RowHistory earlier = historyOf(served, last);
         Optional<RowHistory> history = RowChanges.historyOf(after, before, earlier);
-        int least = new PartRules(settings.threshold().getAsInt()).leastPart(columnsBeside(after, next));
+        int least = leastBatch(after, next);
         if (!settings.needsApprovals().getAsBoolean()
                 || history.filter(own -> own.equals(earlier) || own.equals(RowHistory.FIRST))
                         .isPresent()) {
@@ -112,11 +118,12 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
         return history.orElseThrow();
     }
 
-    private int columnsBeside(SegmentedTable table, Publication version) {
-        return version.parts().stream()
+    private int leastBatch(SegmentedTable table, Publication version) {
+        int columns = version.parts().stream()
                 .map(part -> directory.table(part.table()))
                 .filter(other -> other.keys().equals(table.keys()))
                 .mapToInt(other -> other.schema().size())
                 .sum();
+        return new PartRules(settings.threshold().getAsInt()).leastPart(columns);
     }
 }

@@ -26,7 +26,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                     segments,
                     part.currencies(),
                     beginningsOf(part, versions),
-                    new BatchRule(settings, directory, restorer).historyOf(part));
+                    new BatchRule(settings, directory, restorer).historyOf(part, publication));
             tables.put(part.dataset(), table);
             if (!segments.hasDuplicateKey()) {
                 keyHashes.put(segments.keys(), new KeyHashes(table, settings.siteSecret()));

@@ -107,6 +107,35 @@ class AppendTest {
         try (SiteStore store = open(books.getFirst())) {
             store.publishAndReport(books.getLast(), DroppedRows.ALLOW);
         }
+
+        assertThat(batchesWithoutAHistory()).endsWith(lastBatch);
+    }
+
+    /** Forty columns need 90 rows. */
+    @ParameterizedTest
+    @CsvSource({"89, 0", "90, 1000"})
+    void norALastBatchForWhichTheSiteCouldAnswerNothing(int appended, long lastBatch) throws IOException {
+        try (SiteStore store = open(wideBook(1000))) {
+            store.publish(wideBook(1000 + appended));
+        }
+
+        assertThat(batchesWithoutAHistory()).endsWith(lastBatch);
+    }
+
+    private Path wideBook(int rows) throws IOException {
+        Path folder = Files.createTempDirectory(disks.root(), "wide");
+        Files.write(
+                folder.resolve("loans.csv"),
+                IntStream.range(-1, rows)
+                        .mapToObj(row -> IntStream.rangeClosed(0, 40)
+                                .mapToObj(col -> row >= 0 ? "" + row * (col + 1) : col == 0 ? "key" : "x" + col)
+                                .collect(Collectors.joining(",")))
+                        .toList());
+        return folder;
+    }
+
+    /** Of the table that has over 1,000 rows. */
+    private List<Long> batchesWithoutAHistory() throws IOException {
         Secret secret = disks.settings(Duration.ZERO).keyDigestSecret();
         VersionArchive archive = disks.archive();
         try (TableDirectory directory = new TableDirectory(disks.state(), secret)) {
@@ -117,12 +146,11 @@ class AppendTest {
                     .findAny()
                     .orElseThrow()
                     .with(RowHistory.UNRECORDED);
-            restorer.restore(new Publication(new DataVersion("last"), List.of(part)), Optional.empty());
-
-            assertThat(new BatchRule(disks.settings(Duration.ZERO), directory, restorer)
-                            .historyOf(part)
-                            .batches())
-                    .endsWith(lastBatch);
+            Publication version = new Publication(new DataVersion("last"), List.of(part));
+            restorer.restore(version, Optional.empty());
+            return new BatchRule(disks.settings(Duration.ZERO), directory, restorer)
+                    .historyOf(part, version)
+                    .batches();
         }
     }
 
