@@ -944,3 +944,9 @@ One entry for each bug, under its id.
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
 | [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) | T38: A flipped digit in the served ranges refused every masked product |
 | [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) | M13: An upgrade step left a revoked key in |
+| [3800](3800-C24-psi-left-out-a-lender.md) | C24: `psi` stated a shift that was not there |
+| [3801](3801-C25-a-number-without-edges-had-one-bin.md) | C25: Means by a number without edges were the whole cohort's |
+| [3802](3802-X14-a-ratios-gaps-and-one-more-row.md) | X14: A ratio's gaps were its numerator's and one borrower |
+| [3803](3803-X7-a-band-is-a-cut-beside-an-edge.md) | X7: A band is a cut among the rows on one side of an edge |
+| [3804](3804-C26-levels-were-merged-by-their-size.md) | C26: Levels were merged by their size, and not by their risk |
+| [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |

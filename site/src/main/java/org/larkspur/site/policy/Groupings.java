@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
@@ -56,6 +57,29 @@ final class Groupings {
     }
 
     /**
+     * A curve or a ratio also gives way to its own columns. If one borrower has no income, the gaps of {@code debt / income} are those
+     * of the debt and that borrower. If one has an income of 0, they are those of the inverse ratio and that borrower.
+     */
+    Stream<Grouping> ofOperands(Set<StoredColumn> operands) {
+        Stream<Grouping> gapsOfAny = operands.stream()
+                .sorted()
+                .map(column -> column.recipe().map(UnaryOp.IS_NAN))
+                .reduce((some, more) -> some.zip(BinaryOp.OR, more))
+                .filter(_ -> operands.size() > 1)
+                .stream()
+                .map(Grouping.Cohorts::new);
+        return Stream.concat(operands.stream().sorted().map(this::of), gapsOfAny);
+    }
+
+    /** A test of each value of the flags among those. */
+    List<RowExpr> flagsBefore(Set<StoredColumn> tested) {
+        return before(tested).stream()
+                .flatMap(other ->
+                        other instanceof Grouping.Levels levels && isFlag(levels) ? testsOf(levels) : Stream.empty())
+                .toList();
+    }
+
+    /**
      * The tests that no union of a column's levels or codes may nearly repeat. A region may be all but one row of several branches,
      * though no one branch is near it.
      */
@@ -64,11 +88,9 @@ final class Groupings {
         return entriesBefore(Set.of(column))
                 .filter(entry -> hasUnions && (rankOf(entry) <= 1 || !column.hasLevelsIn(snapshot)))
                 .flatMap(entry -> switch (entry.grouping) {
-                    case Grouping.Levels(RowExpr value, int first, int gaps) ->
-                        IntStream.range(first, gaps)
-                                .mapToObj(code -> value.zip(BinaryOp.EQUAL, RowExpr.constant(code)));
+                    case Grouping.Levels levels -> testsOf(levels);
                     case Grouping.Cohorts _ -> cutsOf(entry.column);
-                    case Grouping.Bins _ -> Stream.empty();
+                    case Grouping.Bins _, Grouping.Bands _ -> Stream.empty();
                 })
                 .toList();
     }
@@ -77,6 +99,11 @@ final class Groupings {
         return inOrder.stream()
                 .takeWhile(entry -> entry.grouping instanceof Grouping.Cohorts || !tested.equals(Set.of(entry.column)))
                 .filter(entry -> !tested.contains(entry.column));
+    }
+
+    private static Stream<RowExpr> testsOf(Grouping.Levels levels) {
+        return IntStream.range(levels.first(), levels.gaps())
+                .mapToObj(code -> levels.recipe().zip(BinaryOp.EQUAL, RowExpr.constant(code)));
     }
 
     private Stream<RowExpr> cutsOf(StoredColumn column) {
@@ -91,7 +118,7 @@ final class Groupings {
             case Grouping.Cohorts _ -> 0;
             case Grouping.Levels _ when segments.isDeclared(entry.column) -> 0;
             case Grouping.Levels levels -> isFlag(levels) ? 1 : 2 + 1.0 / levels.gaps();
-            case Grouping.Bins _ -> isCode(entry.column) ? 3 : 4;
+            case Grouping.Bins _, Grouping.Bands _ -> isCode(entry.column) ? 3 : 4;
         };
     }
 

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -45,13 +46,20 @@ final class PartJudge {
     private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
 
     /** The sets behind the fragment at one position of the step. */
-    private record Sum(int position, boolean isProbe, List<SummedSet> sets, List<Split> splits, Set<RowExpr> tests) {}
+    private record Sum(
+            int position,
+            boolean isProbe,
+            List<SummedSet> sets,
+            List<Split> splits,
+            Set<RowExpr> tests,
+            List<RowExpr> ofCurves) {}
 
     private final Snapshot snapshot;
     private final Segments segments;
     private final Screen screen;
     private final PartRules rules;
     private final ColumnRule columns;
+    private final GroupingTests grouping;
     private final Function<Table, PartCounts> counts;
 
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
@@ -69,6 +77,7 @@ final class PartJudge {
         this.counts = counts;
         this.columns = new ColumnRule(snapshot, segments, rules, counts);
         this.screen = screen;
+        this.grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
         this.partsOfJob = screen.conditions()
                 .map(all -> all.stream()
                         .flatMap(condition -> segments.cutBy(condition).stream())
@@ -126,9 +135,8 @@ final class PartJudge {
                 .toList();
         boolean isDivided = !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
-        boolean isElsewhere = fragment.cohort().filters().stream()
-                .anyMatch(filter -> filter.op() instanceof RowOp.HeldBy held
-                        && !held.sites().contains(division.table().holding().site()));
+        boolean isElsewhere =
+                fragment.cohort().leavesOut(division.table().holding().site());
         if (isElsewhere || confirmsBound(fragment, released, division.table())) {
             return Optional.empty();
         } else if (columns.readsNearCopy(fragment, roots)) {
@@ -140,18 +148,23 @@ final class PartJudge {
         }
         SummedSets summed = new SummedSets(fragment, filters, snapshot, columns);
         boolean onlyCounts = countsRows(fragment) && reach != GateProbe.Reach.JOB;
-        GroupingTests grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
         boolean sumsEachAlone = filters.isEmpty() && fragment.operands().size() == 1 && reach != GateProbe.Reach.JOB;
         Set<RowExpr> tests = grouping.among(
                 summed.testsAndColumnsBeneath(
                         sumsEachAlone
                                 ? roots.stream().filter(grouping::mixesColumns).toList()
                                 : roots),
-                onlyCounts);
+                onlyCounts,
+                GateProbe.is(fragment));
         if (cannotBeRead(steps)) {
             tests.removeIf(test -> cannotBeRead(RowExpr.inputsFirst(List.of(test))));
         }
-        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests);
+        // The library looks for a curve's zeros beside other columns, and sums nothing by them.
+        boolean onlyLooks = GateProbe.is(fragment) && reach != GateProbe.Reach.JOB;
+        List<RowExpr> ofCurves = tests.stream()
+                .filter(test -> !onlyLooks && grouping.isOfCurve(test))
+                .toList();
+        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests, ofCurves);
         if (reach == GateProbe.Reach.JOB) {
             // What is chance in each small part may be none in all of them together.
             sums.computeIfAbsent(divisionOf(fragment, own, cohort), _ -> new ArrayList<>())
@@ -186,7 +199,7 @@ final class PartJudge {
                     .filter(set -> lowestRowOf(set, each) < each.table().rows())
                     .toList();
             sums.computeIfAbsent(each, _ -> new ArrayList<>())
-                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests));
+                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests, ofCurves));
         }
         return Optional.empty();
     }
@@ -213,30 +226,32 @@ final class PartJudge {
                 division,
                 rules.threshold(),
                 partsHeld);
+        List<Sum> passed = sums.stream()
+                .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
+                        && sum.splits.stream().noneMatch(refused::containsKey))
+                .toList();
+        Division plain = division.plain();
+        Supplier<Coincidences> search =
+                () -> new Coincidences(plain, columns.groupingsOf(division.table()), rules.threshold(), partsHeld);
         Map<RowExpr, PartTally.Thin> near = known.coincidingAmong(
-                sums.stream()
-                        .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
-                                && sum.splits.stream().noneMatch(refused::containsKey))
-                        .flatMap(sum -> sum.tests.stream())
-                        .collect(Collectors.toSet()),
-                division.plain(),
+                passed.stream().flatMap(sum -> sum.tests.stream()).collect(Collectors.toSet()),
+                plain,
                 segments,
                 rules.threshold(),
-                () -> new Coincidences(
-                        division.plain(), columns.groupingsOf(division.table()), rules.threshold(), partsHeld));
+                search);
+        Map<RowExpr, PartTally.Thin> nearOperands = known.nearTheirOperands(
+                passed.stream().flatMap(sum -> sum.ofCurves.stream()).collect(Collectors.toSet()),
+                plain,
+                segments,
+                rules.threshold(),
+                search);
         Set<String> places = new TreeSet<>();
         for (Sum sum : sums) {
-            Optional<PartTally.Thin> ofSet =
-                    sum.sets.stream().filter(thin::containsKey).findFirst().map(thin::get);
+            Optional<PartTally.Thin> ofSet = firstAmong(sum.sets, thin);
             Refusal undivided = ofSet.isPresent() ? Refusal.NEARLY_CONSTANT : Refusal.CLOSE_BINS;
-            ofSet.or(() -> sum.splits.stream()
-                            .filter(refused::containsKey)
-                            .findFirst()
-                            .map(refused::get))
-                    .or(() -> sum.tests.stream()
-                            .filter(near::containsKey)
-                            .findFirst()
-                            .map(near::get))
+            ofSet.or(() -> firstAmong(sum.splits, refused))
+                    .or(() -> firstAmong(sum.tests, near))
+                    .or(() -> firstAmong(sum.ofCurves, nearOperands))
                     .ifPresent(place -> {
                         verdicts.set(sum.position, new Verdict.Refused(refusalOf(place, division, undivided)));
                         if (!sum.isProbe) {
@@ -245,6 +260,10 @@ final class PartJudge {
                     });
         }
         places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
+    }
+
+    private static <T> Optional<PartTally.Thin> firstAmong(Collection<T> own, Map<T, PartTally.Thin> found) {
+        return own.stream().filter(found::containsKey).findFirst().map(found::get);
     }
 
     private static Refusal refusalOf(PartTally.Thin thin, Division division, Refusal undivided) {
