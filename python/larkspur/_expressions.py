@@ -20,14 +20,22 @@ from ._coding import date_text, days
 from ._labels import Matrix
 from .catalog import Column, suggestion
 
+
+def _remainder(x: Any, y: Any) -> Any:
+    """As at the sites, 0.9 is a multiple of 0.1, and the remainder of a huge number is exact."""
+    times = np.floor(np.divide(x, y))
+    rounded = np.clip(x - times * y, np.minimum(0, y), np.maximum(0, y))
+    return np.where(np.maximum(np.abs(x), np.abs(times)) < 2.0**52, rounded, np.mod(x, y) + 0.0)
+
+
 # Each operator's DML, and the same in NumPy.
 OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "Add": ("({} + {})", np.add),
     "Sub": ("({} - {})", np.subtract),
     "Mult": ("({} * {})", np.multiply),
     "Div": ("({} / {})", np.divide),
-    "FloorDiv": ("({} %/% {})", lambda x, y: np.where(np.isinf(x), np.divide(x, y), np.floor_divide(x, y))),
-    "Mod": ("({} %% {})", lambda x, y: np.mod(x, y) + 0.0),
+    "FloorDiv": ("({} %/% {})", lambda x, y: np.floor(np.divide(x, y))),
+    "Mod": ("({} %% {})", _remainder),
     "Pow": ("({} ^ {})", np.power),
     "USub": ("(-{})", np.negative),
     "Lt": ("({} < {})", np.less),

@@ -24,14 +24,18 @@ if TYPE_CHECKING:
 QUOTIENT = f"CASE WHEN {{1}} = 0 THEN nullif({{0}}, 0) * {INF} ELSE {{0}} / {{1}} END"
 # In both, `mod` is exact, and has the sign of its first operand.
 REST = "mod({0}, nullif({1}, 0))"
-REMAINDER = f"CASE WHEN {REST} <> 0 AND ({{0}} < 0) <> ({{1}} < 0) THEN {REST} + {{1}} ELSE {REST} END"
-ROUNDED_UP = f"floor({QUOTIENT}) = {QUOTIENT} AND 2 * abs({REMAINDER}) >= abs({{1}})"
+TIMES = "floor({0} / nullif({1}, 0))"
+REMAINDER = (
+    f"CASE WHEN abs({{0}}) < {2**52} AND abs({TIMES}) < {2**52}"
+    f" THEN CASE WHEN ({{0}} - {TIMES} * {{1}}) / {{1}} < 0 THEN 0e0 ELSE {{0}} - {TIMES} * {{1}} END"
+    f" WHEN {REST} <> 0 AND ({{0}} < 0) <> ({{1}} < 0) THEN {REST} + {{1}} ELSE {REST} END"
+)
 ARITHMETIC = {
     "Add": "{0} + {1}",
     "Sub": "{0} - {1}",
     "Mult": "{0} * {1}",
     "Div": QUOTIENT,
-    "FloorDiv": f"floor({QUOTIENT}) - CASE WHEN {ROUNDED_UP} THEN 1 ELSE 0 END",
+    "FloorDiv": f"floor({QUOTIENT})",
     "Mod": REMAINDER,
     "Pow": "CASE WHEN {1} = 0 OR {0} = 1 THEN 1e0 ELSE pow({0}, {1}) END",
     "USub": "-{0}",

@@ -12,6 +12,13 @@ class Undefined(Exception):
     """The script has no answer: it stops, or its shapes do not fit, or it uses what this interpreter lacks."""
 
 
+def _remainder(x, y):
+    """As docs/language.md defines it."""
+    times = np.floor(x / y)
+    rounded = np.clip(x - times * y, np.minimum(0, y), np.maximum(0, y))
+    return np.where(np.maximum(np.abs(x), np.abs(times)) < 2.0**52, rounded, np.mod(x, y) + 0.0)[()]
+
+
 _EXACT = {"abs": np.abs, "sign": np.sign, "sqrt": np.sqrt, "floor": np.floor, "ceil": np.ceil, "ceiling": np.ceil}
 _EXACT |= {"is.na": np.isnan, "is.nan": np.isnan, "isNA": np.isnan, "isNaN": np.isnan}
 _EXACT |= {"is.infinite": np.isinf, "isInf": np.isinf, "as.integer": np.trunc}
@@ -21,7 +28,7 @@ _LIBRARY |= {"asin": np.arcsin, "acos": np.arccos, "atan": np.arctan}
 _OPERATORS = {"+": np.add, "-": np.subtract, "*": np.multiply, "/": np.divide, "==": np.equal, "!=": np.not_equal}
 _OPERATORS |= {"<": np.less, "<=": np.less_equal, ">": np.greater, ">=": np.greater_equal}
 _OPERATORS |= {"&": np.logical_and, "&&": np.logical_and, "|": np.logical_or, "||": np.logical_or}
-_OPERATORS |= {"%/%": lambda x, y: np.where(np.isinf(x), x / y, np.floor_divide(x, y))[()], "%%": lambda x, y: np.mod(x, y) + 0.0}
+_OPERATORS |= {"%/%": lambda x, y: np.floor(x / y), "%%": _remainder}
 _ALIASES = {"avg": "mean", "pmin": "min", "pmax": "max", "append": "cbind", "ctable": "table", "inverse": "inv"}
 _ALIASES |= {"centralMoment": "moment", "lm": "lmDS", "as.double": "as_scalar"}
 _MOST_CELLS = 4_000_000

@@ -21,6 +21,9 @@ public enum BinaryOp {
     OR("|"),
     XOR("xor");
 
+    /** Under this size, a whole number plus another is exact. */
+    public static final double SURE_MULTIPLES = 0x1p52;
+
     private final String symbol;
 
     BinaryOp(String symbol) {
@@ -39,7 +42,7 @@ public enum BinaryOp {
             case DIVIDE -> x / y;
             case POWER -> y == 2 ? x * x : y == -1 ? 1 / x : power(x, y);
             case MODULO -> remainder(x, y);
-            case INTEGER_DIVIDE -> wholeQuotient(x, y);
+            case INTEGER_DIVIDE -> Math.floor(x / y);
             case MIN -> Math.min(x, y);
             case MAX -> Math.max(x, y);
             case LESS -> x < y ? 1 : 0;
@@ -59,17 +62,17 @@ public enum BinaryOp {
         return x == 1 || (x == -1 && Double.isInfinite(y)) ? 1 : Math.pow(x, y);
     }
 
-    /** Exact, with the sign of its divisor. A zero is positive. */
+    /**
+     * It goes with the rounded quotient, so that 0.9 is a multiple of 0.1, and lies between zero and its divisor. Where that
+     * quotient's product with the divisor could lose whole units, it is exact instead.
+     */
     private static double remainder(double x, double y) {
+        double times = Math.floor(x / y);
+        if (Math.max(Math.abs(x), Math.abs(times)) < SURE_MULTIPLES) {
+            return Math.clamp(x - times * y, Math.min(0, y), Math.max(0, y));
+        }
         double rest = x % y;
         return rest == 0 ? 0 : (rest < 0) == (y < 0) ? rest : rest + y;
-    }
-
-    /** The one that goes with the remainder. A division may round up to a whole number, as 1 / 0.1 does. */
-    private static double wholeQuotient(double x, double y) {
-        double quotient = x / y;
-        double whole = Math.floor(quotient);
-        return whole == quotient && 2 * Math.abs(remainder(x, y)) >= Math.abs(y) ? whole - 1 : whole;
     }
 
     /** Whether the last bit of an argument can move the result by far more. */

@@ -114,7 +114,9 @@ final class CellRules {
         if (Double.isInfinite(times.size()) || Double.isInfinite(y.size())) {
             return Range.ANYTHING;
         }
-        return times.isOpen() || times.size() >= 0x1p52 ? y.with(0) : corners(BinaryOp.MODULO, x, y);
+        return times.isOpen() || Math.max(x.size(), times.size()) >= BinaryOp.SURE_MULTIPLES
+                ? y.with(0)
+                : corners(BinaryOp.MODULO, x, y);
     }
 
     /** At a pole, -0 counts as negative. */

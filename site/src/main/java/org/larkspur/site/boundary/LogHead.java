@@ -17,6 +17,6 @@ public record LogHead(long seq, String hash) {
         long agreeing = IntStream.range(0, digits)
                 .filter(at -> hash.charAt(at) == other.hash.charAt(at))
                 .count();
-        return 4 * agreeing > 3 * START.hash.length();
+        return 4 * agreeing > 3L * START.hash.length();
     }
 }
