@@ -944,3 +944,4 @@ One entry for each bug, under its id.
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
 | [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) | T38: A flipped digit in the served ranges refused every masked product |
 | [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) | M13: An upgrade step left a revoked key in |
+| [3908](3908-T39-a-fence-that-was-no-text-was-not-named.md) | T39: A fence that was no text was not named |

@@ -2,6 +2,7 @@ package org.larkspur.protocol.identity;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -40,13 +41,13 @@ final class Pem {
     }
 
     static PrivateKey readKey(Path file, X509Certificate certificate) throws IOException {
-        String body = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
         try {
+            String body = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
             return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
                     .generatePrivate(
                             new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body)));
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw new IOException(file + " is not an unencrypted PKCS #8 key", e);
+        } catch (GeneralSecurityException | IllegalArgumentException | CharacterCodingException e) {
+            throw new IOException(file + " is not an unencrypted PKCS #8 key in PEM", e);
         }
     }
 

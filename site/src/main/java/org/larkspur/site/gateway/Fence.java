@@ -1,6 +1,7 @@
 package org.larkspur.site.gateway;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ final class Fence {
         try {
             this.term =
                     Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
-        } catch (NumberFormatException e) {
+        } catch (NumberFormatException | CharacterCodingException e) {
             throw new IOException(
                     file
                             + " is damaged: it should hold the term of the coordinators' leader. Remove it, and the leader will name its term again",
