@@ -950,3 +950,4 @@ One entry for each bug, under its id.
 | [3803](3803-X7-a-band-is-a-cut-beside-an-edge.md) | X7: A band is a cut among the rows on one side of an edge |
 | [3804](3804-C26-levels-were-merged-by-their-size.md) | C26: Levels were merged by their size, and not by their risk |
 | [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |
+| [3908](3908-T39-a-fence-that-was-no-text-was-not-named.md) | T39: A fence that was no text was not named |
