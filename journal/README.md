@@ -930,3 +930,4 @@ One entry for each bug, under its id.
 | [2822](2822-T50-a-flipped-seal-kept-a-site-down.md) | T50: A flipped bit in one seal kept a site down |
 | [2823](2823-M21-repeats-of-a-cancelled-job.md) | M21: Repeats of a cancelled job |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
+| [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |

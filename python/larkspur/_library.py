@@ -9,7 +9,6 @@ from typing import Any, TypeVar
 import numpy as np
 
 from . import _dml, _faults, errors
-from ._expressions import Term
 from ._labels import Matrix
 from ._selection import Variable
 from ._snapshot import Snapshot
@@ -57,8 +56,7 @@ class Call:
     def label(self, name: str, has_classes: bool = True) -> dict[str, Any]:
         """The arguments that give a label."""
         variable = self.selection.variable(name)
-        gaps = [self.selection.formula(Term("isna", (Term("column", (column,)),))) for column in variable.outcomes]
-        args: dict[str, Any] = {"label": self.column("label", variable), "label_gaps": ", ".join(gaps) or None}
+        args: dict[str, Any] = {"label": self.column("label", variable)}
         if has_classes and len(variable.classes) != 2:
             example = f'{variable.expression} == "{next(iter(variable.classes), "")}"'
             raise ValueError(

@@ -34,7 +34,10 @@ class Variable:
 
     @property
     def outcomes(self) -> list[Column]:
-        """As a label: the columns that its conditions test, but for those whose gaps it provides for."""
+        """As a label: the columns that its conditions test, but for those whose gaps it provides for.
+
+        The library finds the same ones, and numbers them in this order.
+        """
         terms = self.term.terms()
         provided = {column for term in terms if term.operator in ("isna", "notna", "fillna") for column in term.columns()}
         tested = (column for term in terms if term.operator in LOGICAL for column in term.columns())

@@ -11,7 +11,8 @@ from ..privacy.approvals import admitting_only, approve_all
 
 POLICY = """
 {"threshold": 50, "analysts": ["*"], "datasets": ["*"], "scripts": ["library"], "masked_joins_with": ["*"],
- "segments": {"loans": {"term": [], "region": [], "issued": ["2021-01-01", "2022-01-01"]}}, "fold_seeds": [0, 7]}
+ "segments": {"loans": {"term": [], "region": [], "issued": ["2021-01-01", "2022-01-01"]}, "cards": {"secured": [], "status": []}},
+ "fold_seeds": [0, 7]}
 """
 ROWS = 18000
 WHERE = 'term == "long" & issued >= "2021-01-01"'
@@ -31,7 +32,15 @@ def _loans():
     return loans
 
 
-LOANS = _loans()
+def _cards():
+    random, rows = np.random.default_rng(4000), 3000
+    cards = pd.DataFrame(random.normal(size=(rows, 2)), columns=["x", "margin"], index=ROWS + np.arange(rows))
+    cards["secured"] = pd.Series(random.random(rows) < 0.4, cards.index, "boolean").mask(random.random(rows) < 0.3)
+    cards["status"] = pd.Series(random.choice(["bad", "good"], rows), cards.index).mask(random.random(rows) < 0.3)
+    return cards
+
+
+LOANS, CARDS = _loans(), _cards()
 COHORT = LOANS[(LOANS.term == "long") & (LOANS.issued >= "2021-01-01")]
 
 
@@ -42,6 +51,7 @@ def cluster(tmp_path_factory):
     for site, name, rows in [("north", "loans", own[:12000]), ("south", "loans", own[12000:]), ("bureau", "bureau", LOANS[["score"]])]:
         (folder / "data" / site).mkdir(parents=True)
         rows.to_csv(folder / "data" / site / f"{name}.csv", index_label="key")
+    CARDS.to_csv(folder / "data" / "north" / "cards.csv", index_label="key")
     (folder / "policy.json").write_text(POLICY)
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield cluster
@@ -108,6 +118,24 @@ def test_an_argument_that_could_aim_at_a_borrower_is_denied_with_its_remedy(clus
     assert outcome.error["refusal"]["rule"] == rule and "owner" in outcome.error["hint"]
     log = cluster.boundary_log(outcome.error["refusal"]["site"])
     assert not [line for line in log if line["job"] == outcome.job["id"] and line["kind"] == "aggregate"]
+
+
+@pytest.mark.parametrize(("where", "flag"), [("secured", True), ("!secured", False)])
+def test_a_row_without_the_flag_is_in_neither_cohort(cluster, where, flag):
+    rows = CARDS[(CARDS.secured == flag).fillna(False)]
+    fit = call(cluster, "ridge_cg", data="cards", columns="x", label="margin", where=where)
+
+    expect.matches(fit, beta=ridge(rows[["x"]].to_numpy(), rows[["margin"]].to_numpy(), 1))
+
+
+@pytest.mark.parametrize("procedure", ["ridge_cg", "logistic_descent", "woe", "prepare"])
+def test_a_label_makes_no_non_event_of_a_row_without_an_outcome(cluster, procedure):
+    args = {"data": "cards", "columns": "x", "label": 'status == "bad"'}
+    outcome = call(cluster, procedure, **args)
+
+    expect.fails(outcome, "SCRIPT_ERROR")
+    assert "tests a column with missing values" in outcome.error["message"]
+    expect.completes(call(cluster, procedure, where="!is.nan(status)", **args))
 
 
 def test_declared_folds_cut_a_segment(cluster):

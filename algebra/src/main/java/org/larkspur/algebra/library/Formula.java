@@ -29,9 +29,9 @@ public sealed interface Formula {
         return all.getFirst();
     }
 
-    /** With commas between them. */
+    /** With commas between them. No missing cell makes {@code !}, {@code &} or {@code |} true in them. */
     static List<Formula> parseList(String text) {
-        return new FormulaParser(text).all();
+        return new FormulaParser(text).all().stream().map(Gaps::inValue).toList();
     }
 
     /** Itself, and all within it. */

@@ -187,6 +187,8 @@ public final class Namespace {
 
     private RowExpr binary(Formula.Call call) {
         BinaryOp function = Stream.of(BinaryOp.values())
+                // It would take a missing cell for true.
+                .filter(op -> op != BinaryOp.XOR)
                 .filter(op ->
                         op.symbol().equals(call.function()) && call.operands().size() == 2)
                 .findFirst()

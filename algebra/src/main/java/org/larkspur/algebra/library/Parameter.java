@@ -117,7 +117,11 @@ public record Parameter(String name, boolean optional, Type type, List<String> t
     }
 
     public List<Formula> formulas(Object value) {
-        return type == Type.COLUMNS ? Formula.parseList(value.toString()) : List.of(Formula.parse(value.toString()));
+        return switch (type) {
+            case COLUMNS -> Formula.parseList(value.toString());
+            case COHORT, CONDITION -> List.of(Gaps.inCondition(Formula.parse(value.toString())));
+            default -> List.of(Formula.parse(value.toString()));
+        };
     }
 
     /** One number, or text with blanks between several. */

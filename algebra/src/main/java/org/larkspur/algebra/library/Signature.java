@@ -26,6 +26,9 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
 
     private static final String GUARDS_PAIRS = "guards pairs";
 
+    /** Ends the name of an argument that follows from another, as {@code label_gaps} does from {@code label}. */
+    private static final String GAPS = "_gaps";
+
     /**
      * Empty unless the script has the line {@code #@ data: dataset}.
      *
@@ -57,7 +60,7 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
     }
 
     /**
-     * The arguments that are given, in the order of their declarations.
+     * The arguments that are given or that follow from those, in the order of their declarations.
      *
      * @throws LarkspurException if one is missing, undeclared or of another type
      */
@@ -70,7 +73,9 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
         }
         SequencedMap<Parameter, Object> given = new LinkedHashMap<>();
         for (Parameter parameter : parameters) {
-            Object value = args.get(parameter.name());
+            Object value = Optional.ofNullable(args.get(parameter.name()))
+                    .or(() -> implied(parameter, given))
+                    .orElse(null);
             if (value != null) {
                 given.put(parameter, blaming(parameter, () -> {
                     parameter.check(value);
@@ -81,6 +86,16 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
             }
         }
         return given;
+    }
+
+    private static Optional<String> implied(Parameter gaps, Map<Parameter, Object> earlier) {
+        return earlier.keySet().stream()
+                .filter(label -> label.type() == Parameter.Type.COLUMN
+                        && gaps.type() == Parameter.Type.COLUMNS
+                        && gaps.name().equals(label.name() + GAPS))
+                .findFirst()
+                .flatMap(label ->
+                        Gaps.testedBy(label.formulas(earlier.get(label)).getFirst()));
     }
 
     /** Names the argument in whatever goes wrong. */

@@ -61,7 +61,7 @@ public final class Arguments {
         this.ofTheLibrary = ofTheLibrary;
         this.used = used;
         this.signature = signature;
-        this.given = Map.copyOf(given);
+        this.given = new HashMap<>(given);
         this.graph = graph;
     }
 
@@ -95,6 +95,7 @@ public final class Arguments {
 
     private Map<String, Supplier<Value>> bind(Signature declared) {
         Map<Parameter, Object> matched = declared.match(given);
+        matched.forEach((parameter, value) -> given.putIfAbsent(parameter.name(), value));
         DatasetName main = datasetNamed(given.get(Signature.DATA).toString())
                 .orElseThrow(
                         () -> Errors.script("'data' takes the name of a dataset", "Pass one, such as data=loans."));

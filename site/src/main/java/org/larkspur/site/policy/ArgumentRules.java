@@ -86,8 +86,8 @@ final class ArgumentRules {
 
     private void judge(Parameter parameter, Object value) {
         switch (parameter.type()) {
-            case COHORT -> cohort.addAll(conditionsIn(value));
-            case CONDITION, FOLDS -> conditionsIn(value);
+            case COHORT -> cohort.addAll(conditionsIn(parameter, value));
+            case CONDITION, FOLDS -> conditionsIn(parameter, value);
             case COLUMNS, COLUMN ->
                 parameter.formulas(value).stream().filter(names::concerns).forEach(this::column);
             case GROUPING ->
@@ -135,9 +135,9 @@ final class ArgumentRules {
         probes.add(new Probe(new Fragment.Sums(rows, other), Long.MAX_VALUE, Refusal.CLASS_WEIGHTS));
     }
 
-    private List<RowExpr> conditionsIn(Object value) {
+    private List<RowExpr> conditionsIn(Parameter parameter, Object value) {
         List<RowExpr> own = new ArrayList<>();
-        Formula.parse(value.toString()).conjuncts().filter(names::concerns).forEach(condition -> {
+        parameter.formulas(value).getFirst().conjuncts().filter(names::concerns).forEach(condition -> {
             own.add(names.one(condition).recipe());
             Denial.unless(segments.cutBy(own.getLast()).isPresent(), Refusal.UNDECLARED_COHORT);
         });
