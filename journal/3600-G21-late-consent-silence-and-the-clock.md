@@ -19,3 +19,4 @@ A new consortium of three has no leader until all its sites have connected. `Coo
 Raising the term when a late site shows a later fence would let any site depose the leader at will.
 
 **Tests.** `NewLedgerTest`, and `OldLedgerTest.consentAfterTheElectionOutranksTheLedgerThatWasGivenUpAndCountsOnce`.
+On real processes, empty disks with no site and a late consent each kept every job, once.

@@ -16,3 +16,4 @@ Otherwise it keeps its ledger, stays out, and logs why. Once the last old disk i
 The log therefore still says to stop all coordinators first.
 
 **Test.** `OldLedgerTest.newerDisksThatComeBackOneAtATimeKeepTheirLedger`.
+The same steps kept every job on real processes, once.

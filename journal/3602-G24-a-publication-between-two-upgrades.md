@@ -19,3 +19,4 @@
 The site then stops as before, and deletes nothing. Its log now names this cause, and the changelog warns of it.
 
 **Tests.** `ForgottenVersionsTest`, `StoreMigrationTest.norBehindOneWhoseVersionItHadReplacedAndNoLongerKept`. `norBehindOneWhoseTablesItHasForgotten` is expected to fail.
+Both forms of the script that first showed it pass on real processes.

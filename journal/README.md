@@ -901,6 +901,7 @@ One entry for each bug, under its id.
 | [3601](3601-G25-refused-disks-displaced-newer-ones.md) | G25: old disks that the sites had refused displaced the newer ones |
 | [3602](3602-G24-a-publication-between-two-upgrades.md) | G24: a site that published between the coordinators' upgrade and its own served nothing |
 | [3603](3603-G4-why-no-small-rule-closes-it.md) | G4: why no rule at the coordinator closes it |
+| [3604](3604-the-checkers-gaps-around-a-restore.md) | The checker's gaps around a restore and a removal |
 | [3200](3200-K4-a-score-of-few-values.md) | K4: a score of few values repeats its terms too |
 | [3201](3201-K11-windows-in-carried-recipes.md) | K11: windows in carried recipes, and a margin that more runs removed |
 | [3202](3202-A2-the-last-turn-of-an-outer-loop.md) | A2: nothing corrects an outer loop's last turn |
