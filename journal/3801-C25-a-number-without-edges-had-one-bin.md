@@ -14,6 +14,12 @@ A fit warns, and leaves the column out or keeps its gaps, as before. To refuse i
 
 **Cost.** A call that gave one bin now fails, also where the cause is a small segment or append.
 
+## A column that merged the others' bins
+
+An independent model-run test of the client found that three missing incomes left one row of `means(["bad", "income"], by="grade")`, in which the income was NaN even so.
+The bins were merged until the gaps could be counted in each, which they never could. A column with a count that is too small in the whole cohort now has NaN, and binds no bins.
+`test_a_column_whose_means_are_withheld_merges_no_bins` shows it.
+
 ## Two hints
 
 - Three hints advised `impute=<a number>`, which sites that need approvals refuse. They now put `"fixed"` first, and say where a number is taken.

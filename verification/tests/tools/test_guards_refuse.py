@@ -149,6 +149,12 @@ def test_a_mean_needs_no_gap_and_no_event_in_a_bin(client, columns, by):
     assert_allclose(client.means("loans", columns, by=by)[columns], LOANS.groupby(by)[columns].mean(), rtol=1e-9)
 
 
+def test_a_column_whose_means_are_withheld_merges_no_bins(client):
+    found = client.means("loans", ["bad", "income"], by="job")
+    assert_allclose(found.bad, LOANS.groupby("job").bad.mean(), rtol=1e-9)
+    assert found.income.isna().all()
+
+
 @pytest.mark.parametrize("column", ["ten", "fifteen", "negative", "fraction", "thirds"])
 def test_values_that_differ_in_their_last_digits_have_bins_of_their_own(client, column):
     assert_allclose(client.woe("loans", column, "bad").table.event_rate, LOANS.groupby(column).bad.mean(), rtol=1e-12)
