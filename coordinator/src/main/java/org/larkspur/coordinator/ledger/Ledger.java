@@ -420,6 +420,7 @@ public final class Ledger implements Closeable {
                     && !replica.machine().shouldLetAnotherLead()
                     && replica.hearsMajority()) {
                 Thread.sleep(WATCH_PERIOD);
+                witnesses.open();
                 held.keepTime(System.nanoTime());
                 hearLateSites(held);
             }

@@ -283,6 +283,16 @@ class OldLedgerTest {
     }
 
     @Test
+    void aLeaderThatServesSpendsAConsentThatComesLate() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node leader = cluster.leader();
+            leader.ada().complete(1, 1);
+            Path consent = Files.createFile(leader.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            await().until(() -> Files.notExists(consent));
+        }
+    }
+
+    @Test
     void aRestoreGivesUpOnlyWhatCameBeforeIt() throws Exception {
         try (Coordinators cluster = new Coordinators(folder, 1)) {
             Node node = cluster.leader();
