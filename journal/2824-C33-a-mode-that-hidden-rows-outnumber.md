@@ -7,8 +7,10 @@ Between two such segments `psi` gave 0.001, with no warning, where it is 2.6.
 
 **Cause.** A bin was taken to be mostly one value if the rows beside that value could not be counted. Since sums are judged in each part, that is also so when those rows are few in one part and most of the bin in all.
 
-**Fix.** `withSureMode` asks each lender whether it has enough such rows as a whole. If one has, quantiles and `psi` use no mode there. The quartiles are then withheld, and the fill is refused.
+**Fix.** For a bin with over a quarter of the rows, `withSureMode` asks each lender whether it has enough such rows as a whole. If one has, quantiles and `psi` use no mode there. The quartiles are then withheld, and the fill is refused.
 `psi` refuses a small index if a quarter of both cohorts lies in a bin that is nearly one value in only one of them.
+
+**What failed.** Doubting every bin's mode turned the tutorial's exact medians, 125 and 1,000, into 123.1 and 979.4. So a smaller bin keeps its mode, which may be wrong within the stated bounds.
 
 **Set aside.** Dropping the mode in the partition itself. The guards of sums read it to merge bins before a site would refuse them.
 
