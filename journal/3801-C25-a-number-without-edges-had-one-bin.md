@@ -24,3 +24,6 @@ The bins were merged until the gaps could be counted in each, which they never c
 
 - Three hints advised `impute=<a number>`, which sites that need approvals refuse. They now put `"fixed"` first, and say where a number is taken.
 - `opened <= "2021-01-01"` was denied at a declared cut, while `<` passed. The denial is right: the two cohorts differ by one day's loans, of which there were under 50. Its hint and the manual now name the comparisons to use.
+
+Other hints still advise an expression that such sites deny unless their owners list it: a negated score, a test as the label, `notna` in `where`, and a bounded logarithm.
+The denial says what to ask for, and the manual now says so too. Those hints were not changed.
