@@ -943,3 +943,5 @@ One entry for each bug, under its id.
 | [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
+| [4001](4001-I40-a-cumulative-append-counted-rows-twice.md) | I40: A cumulative append without keys counted rows twice |
+| [4002](4002-G40-attempt-numbers-after-the-clock-wrapped.md) | G40: Two restores gave one attempt number after the clock had wrapped |

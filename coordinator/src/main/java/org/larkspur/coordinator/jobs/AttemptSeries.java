@@ -30,13 +30,22 @@ final class AttemptSeries {
                 || Arrays.equals(loss, ledger.valuesWithPrefix(BEGUN_AFTER).get(BEGUN_AFTER))) {
             return;
         }
-        int ofThisTerm = (int) (term.term() / 1000 % COUNT) + 1;
         for (Job job : ledger.unfinished()) {
-            int series = Math.max(ofThisTerm, job.attempt() / LENGTH + 1);
-            var _ = term.submit(
-                    new Command.Start(new AttemptId(job.id(), series * LENGTH), System.currentTimeMillis()));
+            var _ = term.submit(new Command.Start(
+                    new AttemptId(job.id(), startAfter(job.attempt(), term.term())), System.currentTimeMillis()));
         }
         term.commit(new Command.Put(BEGUN_AFTER, loss), Map.of());
+    }
+
+    /**
+     * The number from which a job's attempts go on. It must be above the last. So if the clock has wrapped since the job's series
+     * began, the second chooses among the lower half of the series that are left.
+     */
+    static int startAfter(int attempt, long term) {
+        int second = (int) (term / 1000 % COUNT) + 1;
+        int next = attempt / LENGTH + 1;
+        int left = Integer.MAX_VALUE / LENGTH - next;
+        return LENGTH * (second >= next ? second : next + second % (left / 2 + 1));
     }
 
     /** How many attempts of its series the job has made, with this one. */

@@ -13,6 +13,17 @@ import org.larkspur.coordinator.ledger.Backup;
 
 class AttemptSeriesTest {
     @Test
+    void twoRestoresAfterTheClockHasWrappedBeginDifferentSeries() {
+        long wrap = 90 * 20_000_000_000L;
+        int inTheBackup = AttemptSeries.startAfter(2, wrap - 1000) + 1;
+
+        assertThat(List.of(1000L, 2000L, 86_400_000L, 10_000_000_000L))
+                .map(later -> AttemptSeries.startAfter(inTheBackup, wrap + later))
+                .doesNotHaveDuplicates()
+                .allMatch(start -> start > inTheBackup && start % 100 == 0);
+    }
+
+    @Test
     void aRestoredJobUsesNoAttemptsNumberAgainEvenIfTheSameBackupIsRestoredTwice(@TempDir Path folder)
             throws Exception {
         try (Coordinators cluster = new Coordinators(folder, 1)) {

@@ -3,6 +3,7 @@ package org.larkspur.site.source;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds a part that has just the rows of another, or of several in a row, in whatever order and format. Without keys, nothing
@@ -10,7 +11,7 @@ import java.util.List;
  */
 final class PartContents {
     private final List<Digest> parts = new ArrayList<>();
-    private final SharedRows shared = new SharedRows();
+    private final SharedRows<Path> shared = new SharedRows<>();
 
     /** The hashes of a part's rows are added, so that the digest of several parts is the sum of theirs. */
     final class Digest {
@@ -75,6 +76,11 @@ final class PartContents {
                 }
             }
         }
-        shared.requireNoCopy();
+        Optional<SharedRows.Pair<Path>> copy = shared.overlapOver(0.5);
+        if (copy.isPresent()) {
+            throw new ImportException(
+                    "%s and %s have most of the rows of one of them in common. Move the copy away or, if these are other borrowers, %s"
+                            .formatted(copy.get().earlier(), copy.get().later(), Format.adviceToStateRows()));
+        }
     }
 }

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
 
-/** What to do with an append of rows without keys, if the dataset once grew by those very rows. */
+/** What to do with an append of rows without keys, if the dataset once grew by those very rows. Only ALLOW takes one that repeats some. */
 public enum RepeatedRows {
     REFUSE,
     ALLOW,

@@ -16,6 +16,7 @@ import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.source.ImportException;
+import org.larkspur.site.source.SharedRows;
 import org.larkspur.site.source.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
@@ -30,6 +31,9 @@ record TableAppender(
         TableRestorer restorer,
         Secret keySecret) {
     private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
+
+    /** Well under half, since an export may hold last month's rows beside a larger month's. */
+    private static final double MOST_IN_COMMON = 0.25;
 
     /** @return for each dataset in the folder, a table of the folder's rows */
     List<Part> read(Path folder, Publication served) throws IOException {
@@ -73,6 +77,9 @@ record TableAppender(
             if (!addition.old().hasKeys() && (earlier.note(addition.added(), files.get(dataset)) || addition.seen())) {
                 repeated.add(dataset);
             } else if (!addition.seen()) {
+                if (!addition.old().hasKeys() && repeats != RepeatedRows.ALLOW) {
+                    requireFewInCommon(addition, files.get(dataset));
+                }
                 fresh.add(dataset);
             }
         }
@@ -208,6 +215,22 @@ record TableAppender(
                     WHOLE));
         }
         return taken > 0;
+    }
+
+    /** A cumulative or corrected export would count rows twice. To skip it would lose its new rows, so it is refused even then. */
+    private void requireFewInCommon(Addition addition, Path file) throws IOException {
+        DatasetName dataset = addition.served().dataset();
+        SharedRows<String> shared = new SharedRows<>();
+        Fingerprints.forEachHash(
+                restorer.fingerprintsOf(addition.old().list().segments(), dataset), hash -> shared.add("served", hash));
+        Fingerprints.forEachHash(
+                restorer.fingerprintsOf(addition.fresh().list().segments(), dataset), hash -> shared.add("new", hash));
+        if (shared.overlapOver(MOST_IN_COMMON).isPresent()) {
+            throw new ImportException(
+                            "'%s' has many of these rows already, as if the export were cumulative or corrected, and without a column 'key' they would count twice. Nothing was appended. Leave those rows out, or %s. If they are new rows with the same values, add %s"
+                                    .formatted(dataset, WHOLE, RepeatedRows.FLAG))
+                    .in(file);
+        }
     }
 
     /** Rows without keys may well repeat others. They may be a repeated append only if the dataset once grew by exactly them. */

@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.disk.FileStamp;
@@ -167,10 +170,10 @@ class AppendTest {
     }
 
     @Test
-    void rowsWithoutKeysGoToTheEndAndAreRefusedOnlyIfTheyOnceCameTogether() throws IOException {
+    void rowsWithoutKeysGoToTheEndAndAreRefusedIfTheyOnceCameTogether() throws IOException {
         try (SiteStore store = open(csv("a,b", 0, 100, "1,%d"))) {
             Path likeTheLast = csv("a,b", 40, 100, "1,%d");
-            store.append(likeTheLast);
+            store.append(likeTheLast, RepeatedRows.ALLOW);
             store.append(csv("b,a", 0, 70, "%d,2"));
 
             assertRefused(store, likeTheLast, "loans.csv: these very rows were added to 'loans' before");
@@ -178,6 +181,35 @@ class AppendTest {
             assertThat(cells).hasSize(2 * 230).endsWith(2, 69).containsSequence(1, 99, 1, 40);
             assertRefused(store, csv("key,a,b", 0, 60, "%d,1,1"), "it has a column 'key', unlike");
             assertRefused(store, csv("a,b", 0, 40, "3,%d"), "TOO_FEW_ROWS");
+        }
+    }
+
+    /** The dataset has the rows 0 to 1,000, of which the last 200 were appended. */
+    @ParameterizedTest
+    @CsvSource({"0, 1200", "800, 1300", "805, 1005"})
+    void aCumulativeOrCorrectedExportWithoutKeysIsAddedOnlyOnTheOwnersWord(int from, int to) throws IOException {
+        try (SiteStore store = open(csv("a,b", 0, 800, "1,%d"))) {
+            store.append(csv("a,b", 800, 1000, "1,%d"));
+            Path export = csv("a,b", from, to, "1,%d");
+
+            assertRefused(store, export, "loans.csv: 'loans' has many of these rows already");
+            assertThatThrownBy(() -> store.append(export, RepeatedRows.SKIP)).hasMessageContaining("many of these");
+            store.append(export, RepeatedRows.ALLOW);
+            assertThat(store.current().tables().get(Disks.LOANS).rows()).isEqualTo(1000 + to - from);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 100, 500, 2000, 10_000})
+    void rowsWithoutKeysThatAreEqualByChanceAreAdded(int values) throws IOException {
+        Random random = new Random(values);
+        IntFunction<String> month =
+                rows -> random.ints(rows, 0, values).mapToObj("1,%d"::formatted).collect(Collectors.joining("\n"));
+        try (SiteStore store = open(csv("a,b", 0, 1, month.apply(300)))) {
+            for (int rows : List.of(200, 2000, 300)) {
+                assertThat(store.append(csv("a,b", 0, 1, month.apply(rows))).summary())
+                        .startsWith("Appended to: loans");
+            }
         }
     }
 
