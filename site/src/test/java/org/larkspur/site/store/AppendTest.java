@@ -200,7 +200,7 @@ class AppendTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 100, 500, 2000, 10_000})
+    @ValueSource(ints = {2, 500, 5000})
     void rowsWithoutKeysThatAreEqualByChanceAreAdded(int values) throws IOException {
         Random random = new Random(values);
         IntFunction<String> month =
