@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
 import org.larkspur.cli.Json;
+import org.larkspur.testing.KnownIssue;
 
 class PooledRunTest {
     private static final String COPY = "write(read($X) * $by, $B)";
@@ -174,6 +175,26 @@ class PooledRunTest {
         assertThat(run("print(ncol(read('homes')))").succeeded().out()).isEqualTo("1\n");
         write("data/homes.schema.json", "{\"skip\": [\"ID\"]}");
         run("print(ncol(read('homes')))").failed(Exit.FAILED, "column 'ID' under 'skip'");
+    }
+
+    /** A constant column has no correlation. */
+    @Test
+    @KnownIssue(value = "C41: the library's tables are shown packed, with 0 for NaN", symptom = "but was: 0.0")
+    void aFigureThatTheLibraryDoesNotHaveIsNoZero() throws IOException {
+        write("data/a/homes.csv", "age,price\n" + "1,5\n2,5\n".repeat(30));
+        Path out = scratch.resolve("out");
+        Invocation.of(
+                        "run",
+                        "--pooled",
+                        scratch.resolve("data"),
+                        "--out",
+                        out,
+                        "library:correlation",
+                        "data=homes",
+                        "columns=age, price")
+                .succeeded();
+        String firstRow = Files.readAllLines(out.resolve("correlations.csv")).getFirst();
+        assertThat(Double.parseDouble(firstRow.split(",", -1)[1])).isNaN();
     }
 
     private Invocation run(String script, String... arguments) throws IOException {
