@@ -8,7 +8,9 @@
 
 **Fix.** One table, `levels_by_typed_text`, serves both, and knows the sites' words for flags, and times and dates. A number, flag or date in a column that has no level of such a type is refused, since no reader made it of a level that the model knows.
 
-**Not covered.** A format that the table does not know, in a column that also has a level that it does know.
+**What failed.** An independent model-run attempt found that one level `F` switched the refusal off for numbers too, so grades given as 1 to 6 all scored as A. It now goes by the cell's type. DuckDB's times with a zone were missed as well.
+
+**Not covered.** A format that the table does not know, in a column that also has a level of that type that it does know.
 
 **Cost.** A new level that is a number, in a column of words, must be given as text.
 

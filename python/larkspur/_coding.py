@@ -20,7 +20,9 @@ from ._spelling import (
     levels_by_typed_text,
     spelling,
     stripped,
+    type_of,
     typed_text,
+    types_of_levels,
 )
 from .catalog import Column
 
@@ -176,10 +178,10 @@ def _levels_read_as(cell: Any, column: Column) -> list[str]:
     """The level of which a reader that guesses types made this cell, if any. It may also have been a new one of that type."""
     if not isinstance(cell, Number | np.bool_ | date | time):
         return []
-    read_as = levels_by_typed_text(column)
-    found = read_as.get(typed_text(cell), [])
+    text = typed_text(cell)
+    found = levels_by_typed_text(column).get(text, [])
     if len(found) > 1:
         raise ValueError(f"{cell!r} in the column '{column.name}' could be {' or '.join(found)}: give it as text")
-    if not read_as and str(cell) not in column.levels:
+    if not found and type_of(text) not in types_of_levels(column) and str(cell) not in column.levels:
         raise ValueError(f"the column '{column.name}' holds {cell!r}, which is like none of its levels: give it as text")
     return found

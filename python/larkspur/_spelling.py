@@ -62,6 +62,16 @@ def levels_by_typed_text(column: Column) -> dict[str, list[str]]:
     return found
 
 
+def type_of(typed: str) -> str:
+    """Of a `typed_text`."""
+    return "flag" if typed in ("true", "false") else "moment" if re.match("[0-9]{4}-|[0-9]{2}:", typed) else "number"
+
+
+def types_of_levels(column: Column) -> set[str]:
+    """A cell of another type, which is none of the levels, was not written as the lenders write this column."""
+    return {type_of(text) for level in column.levels for text in _typed_texts(stripped(level))}
+
+
 def typed_text(cell: Any) -> str:
     """Of a flag, a number, a date or a time, as `levels_by_typed_text` has it."""
     if isinstance(cell, bool | np.bool_):

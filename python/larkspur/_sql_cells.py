@@ -18,6 +18,7 @@ from ._spelling import (
     levels_by_text,
     levels_by_typed_text,
     stripped,
+    types_of_levels,
 )
 from .catalog import Column
 
@@ -46,8 +47,7 @@ class CellReader:
     def read(self, column: Column, raw: str) -> Reading:
         text = self._define(f"trim({self._text(column, raw)}, {self._characters(BLANKS)})", [])
         if column.kind == "text":
-            typed = f"upper(typeof({raw})) NOT IN ('TEXT', 'VARCHAR', 'BLOB', 'UUID') AND typeof({raw}) NOT LIKE 'ENUM%'"
-            return self._level(column, text, typed=self._define(typed, []))
+            return self._level(column, text, self._define(_type_of(raw), []))
         word = f"lower({text})"
         gap = self._define(f"{text} IS NULL OR {among(word, MISSING_CELLS)} OR {among(text, MISSING_UNLESS_TEXT)}", [text])
         if column.kind == "boolean":
@@ -68,8 +68,10 @@ class CellReader:
             return text
         ticks, day = f"epoch_us(CAST({text} AS INTERVAL))", 86_400_000_000
         elapsed = f"CAST({ticks} // {day} + {ticks} % {day} / {day} AS TEXT)"
+        in_utc = f"CAST(make_timestamp(epoch_us(CAST({text} AS TIMESTAMPTZ))) AS TEXT)"
         cases = [
             *[f"WHEN typeof({raw}) = 'INTERVAL' THEN {elapsed}"] * column.is_duration,
+            *[f"WHEN typeof({raw}) = 'TIMESTAMP WITH TIME ZONE' THEN {in_utc}"] * (column.kind == "text"),
             f"WHEN typeof({raw}) = 'BLOB' THEN decode(CAST({text} AS BLOB))",
             f"WHEN typeof({raw}) NOT LIKE 'DECIMAL%' OR {text} NOT LIKE '%.%' THEN {text}",
             f"WHEN regexp_matches({text}, '[0-9][.]0*$') THEN split_part({text}, '.', 1)",
@@ -102,14 +104,14 @@ class CellReader:
         is_date = f"date(substr({iso}, 1, 10), '+0 days') = substr({iso}, 1, 10)"
         return f"CASE WHEN {is_date} THEN round((julianday({moment}) - 2440587.5) * 864e5) / 864e5 END"
 
-    def _level(self, column: Column, text: str, typed: str) -> Reading:
+    def _level(self, column: Column, text: str, kind: str) -> Reading:
         """The empty text stands for a level that the model never saw.
 
-        A cell that is `typed`, and so no text, may be the number 501 for the level 00501, or a flag for the level True.
+        A cell of another `kind` than text may be the number 501 for the level 00501, or a flag for the level True.
         It cannot be read if it may have been two levels, or if no level is of such a type.
         """
         levels, spelled = list(map(stripped, column.levels)), self._spelling(text)
-        read_as = levels_by_typed_text(column)
+        read_as, typed = levels_by_typed_text(column), f"{kind} <> 'text'"
         cases = [f"WHEN {typed} AND {text} = {string(one)} THEN {string(own[0])}" for one, own in read_as.items()]
         cases += [f"WHEN {among(one, levels)} THEN {one}" for one in (text, spelled)]
         for known, level in levels_by_text(column).items():
@@ -117,12 +119,11 @@ class CellReader:
                 cases.append(f"WHEN {among(spelled, forms)} THEN {string(level)}")
         cases.append(f"WHEN {text} IS NULL OR {among(f'lower({spelled})', {*MISSING_CELLS, *column.marks})} THEN NULL")
         value = self._define(case([*cases, f"ELSE {string(OTHER if OTHER in levels else '')}"]), [spelled])
-        if not read_as:
-            return Reading(value, [self._define(f"{value} IS NULL OR NOT {typed} OR {among(text, levels)}", [value])])
         doubtful = [one for one, own in read_as.items() if len(own) > 1]
-        if not doubtful:
-            return Reading(value, [])
-        return Reading(value, [self._define(f"{text} IS NULL OR NOT ({typed} AND {among(text, doubtful)})", [text])])
+        check = f"{among(kind, {'text', *types_of_levels(column)})} OR {among(text, {*levels, *read_as})}"
+        if doubtful:
+            check = f"({check}) AND NOT ({typed} AND {among(text, doubtful)})"
+        return Reading(value, [self._define(f"{value} IS NULL OR {check}", [value])])
 
     def _spelling(self, text: str) -> str:
         """As `_spelling.spelling`, but SQLite cannot join an accent to its letter."""
@@ -147,6 +148,19 @@ class CellReader:
         if self._is_sqlite:
             return f"char({', '.join(str(ord(one)) for one in text)})" if text else "''"
         return f"decode(unhex('{text.encode().hex()}'))"
+
+
+def _type_of(raw: str) -> str:
+    """Either "text", or what `_spelling.type_of` gives."""
+    name = f"upper(typeof({raw}))"
+    return case(
+        [
+            f"WHEN {name} IN ('TEXT', 'VARCHAR', 'BLOB', 'UUID') OR {name} LIKE 'ENUM%' THEN 'text'",
+            f"WHEN {name} = 'BOOLEAN' THEN 'flag'",
+            f"WHEN {name} = 'DATE' OR {name} LIKE 'TIME%' THEN 'moment'",
+            "ELSE 'number'",
+        ]
+    )
 
 
 def _accent_forms(text: str) -> set[str]:

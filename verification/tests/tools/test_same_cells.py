@@ -46,6 +46,7 @@ GUESSED = {
     "opens": ["9:00", "17:30", "never"],
     "intake": ["2021/01/01", *"ABCDEGH"],
     "home": ["own", "rent"],
+    "closed": ["2021-01-01T00:00:00Z", *"ABCDEGH"],
 }
 both = pytest.mark.parametrize("dialect", ["duckdb", "sqlite"])
 
@@ -177,6 +178,7 @@ def test_a_level_may_be_stored_as_another_type_than_text(client, name, kind, cel
         ("records", "BOOLEAN", [True, False]),
         ("sex", "BOOLEAN", [False]),
         ("opens", "TIME", [datetime.time(9), datetime.time(17, 30)]),
+        ("closed", "TIMESTAMPTZ", [datetime.datetime(2021, 1, 1, tzinfo=datetime.UTC)]),
         ("intake", "DATE", [datetime.date(2021, 1, 1)]),
     ],
 )
@@ -219,6 +221,7 @@ def test_the_zone_of_a_session_moves_no_time(client):
         ("duckdb", "paid", ["maybe", "2"]),
         ("duckdb", "home", [26, 1]),
         ("sqlite", "home", [26, 1]),
+        ("duckdb", "sex", [2, 1]),
         ("sqlite", "paid", [2, -1]),
         ("sqlite", "rate", ["high", "0,8"]),
         ("sqlite", "issued", ["soon", "now", "12:30", "19388", "2023-02-31", "01/02/2023"]),

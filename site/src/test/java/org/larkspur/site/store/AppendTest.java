@@ -30,6 +30,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.disk.FileStamp;
 import org.larkspur.site.source.ImportException;
 import org.larkspur.site.source.SchemaFile;
+import org.larkspur.testing.KnownIssue;
 
 class AppendTest {
     private Disks disks;
@@ -224,6 +225,14 @@ class AppendTest {
             assertThatThrownBy(() -> store.append(export, RepeatedRows.SKIP)).hasMessageContaining("many of these");
             store.append(export, RepeatedRows.ALLOW);
             assertThat(store.current().tables().get(Disks.LOANS).rows()).isEqualTo(1000 + to - from);
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "I40: an overlap of under a quarter is not seen without keys", symptom = "to raise a throwable")
+    void soIsOneThatRepeatsATenthOfTheRows() throws IOException {
+        try (SiteStore store = open(csv("a,b", 0, 1000, "1,%d"))) {
+            assertRefused(store, csv("a,b", 900, 1900, "1,%d"), "many of these rows already");
         }
     }
 
