@@ -6,7 +6,9 @@
 
 **Cause.** Any seal that the log did not hold was taken for proof of a loss.
 
-**Fix.** A seal is set aside if the other seal fits the log and names the same line: their hashes agree in over three digits of four, where those of two lines agree in one of sixteen.
+**Fix.** A seal is set aside if the other seal fits the log and has the same number or the same hash. Both are written at every stop, so they cannot rightly differ in only one.
+
+**What failed.** The first fix compared the hashes digit by digit. An independent model-run attempt dropped a digit, and the site stayed down.
 
 **Set aside.** A checksum would change a format that auditors read, and would not cover the seals that exist.
 

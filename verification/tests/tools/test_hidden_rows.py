@@ -1,17 +1,25 @@
 """Rows that are few in one segment cannot be counted in any, though they may be most of a bin."""
 
+from contextlib import suppress
+
 import larkspur
 import numpy as np
 import pandas as pd
 import pytest
 from larkspur import errors
 
+from ..known.marks import known_issue
 from .books import LIBRARY, cluster_of
 
 
 def _loans(random, term, rows, shares):
-    rates = [random.uniform(2, 9, rows), np.full(rows, 9.9), random.uniform(10.01, 15, rows)]
-    return pd.DataFrame({"term": term, "rate": np.choose(random.choice(3, rows, p=shares), rates).round(2)})
+    def rates(shares):
+        parts = [random.uniform(2, 9, rows), np.full(rows, 9.9), random.uniform(10.01, 15, rows)]
+        return np.choose(random.choice(3, rows, p=shares), parts).round(2)
+
+    fewer = [0.22, 0.01, 0.77] if term == "long" else [0.02, 0.21, 0.77]
+    months = random.choice([12, 36, 60], rows, p=[0.015, 0.685, 0.3])
+    return pd.DataFrame({"term": term, "rate": rates(shares), "months": months, "fee": rates(fewer)})
 
 
 @pytest.fixture(scope="module")
@@ -34,3 +42,14 @@ def test_one_segments_commonest_value_is_not_given_for_anothers_quartile(client)
 def test_the_shift_that_they_hide_is_not_reported_as_none(client):
     with pytest.raises(errors.TooFewRows, match="nearly one value in one cohort"):
         client.psi("loans", "rate", expected='term == "long"', actual='term == "short"')
+
+
+def test_a_rare_value_beside_a_common_one_hides_nothing(client):
+    assert client.quantiles("loans", "months", 0.5).value.item() == 36
+    assert client.psi("loans", "months", expected='term == "long"', actual='term == "short"').psi < 0.01
+
+
+@known_issue("C33: psi misses a shift within a bin of under a quarter of the rows", symptom="no shift was reported")
+def test_a_shift_within_a_smaller_bin_is_not_reported_as_none(client):
+    with suppress(errors.TooFewRows):
+        assert client.psi("loans", "fee", expected='term == "long"', actual='term == "short"').psi > 0.1, "no shift was reported"

@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ final class ConsortiumRoutes {
             long rows,
             List<String> columns,
             List<Column> schema,
-            List<String> durations,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> durations,
             List<Range> federationMap,
             List<String> sameKeysAs) {}
 

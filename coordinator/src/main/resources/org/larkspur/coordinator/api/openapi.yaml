@@ -657,7 +657,7 @@ components:
               name: {type: string}
               kind: {enum: [number, boolean, date, text]}
               levels: {type: array, items: {type: string}}
-        durations: {type: array, items: {type: string}, description: The columns whose numbers are elapsed days.}
+        durations: {type: array, items: {type: string}, description: The columns whose numbers are elapsed days. Absent if there is none.}
         same_keys_as: {type: array, items: {type: string}, description: The datasets that describe the same borrowers.}
         federation_map:
           description: Which site holds which rows, by position from 0.
