@@ -7,6 +7,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.operator.Discontinuities;
+import org.larkspur.language.operator.Disturbance;
 import org.larkspur.language.operator.RangeRules;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -91,10 +92,13 @@ final class Ordering {
 
     private static Value running(Call call, BinaryOp function) {
         Central input = call.central("X");
+        Discontinuities step = Discontinuities.at(call.graph(), input);
         Supplier<Matrix> recipe = () -> {
             double[] cells = input.matrix().values().clone();
             for (int i = input.cols(); i < cells.length; i++) {
-                cells[i] = function.apply(cells[i - input.cols()], cells[i]);
+                double soFar = cells[i - input.cols()];
+                double next = function.apply(soFar, cells[i]);
+                cells[i] = function.adds() ? Disturbance.addition(step, soFar, next) : next;
             }
             return new Matrix(input.rows(), input.cols(), cells);
         };
