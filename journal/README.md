@@ -938,3 +938,4 @@ One entry for each bug, under its id.
 | [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
+| [4100](4100-E30-whole-places-cancelled-in-a-solver.md) | E30: Errors of whole last places cancelled in a solver |
