@@ -936,6 +936,7 @@ One entry for each bug, under its id.
 | [2824](2824-C33-a-mode-that-hidden-rows-outnumber.md) | C33: A mode that hidden rows outnumber |
 | [2825](2825-C34-nat-changed-a-saved-models-scores.md) | C34: The text `NAT` changed a saved model's scores |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
+| [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
 | [3901](3901-T35-the-blame-for-a-full-heap-was-not-saved.md) | T35: The blame for a full heap was not saved |
 | [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) | M11: `doctor` passed checks that it had not made |
@@ -943,3 +944,12 @@ One entry for each bug, under its id.
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
 | [4100](4100-E30-whole-places-cancelled-in-a-solver.md) | E30: Errors of whole last places cancelled in a solver |
+| [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) | T38: A flipped digit in the served ranges refused every masked product |
+| [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) | M13: An upgrade step left a revoked key in |
+| [3800](3800-C24-psi-left-out-a-lender.md) | C24: `psi` stated a shift that was not there |
+| [3801](3801-C25-a-number-without-edges-had-one-bin.md) | C25: Means by a number without edges were the whole cohort's |
+| [3802](3802-X14-a-ratios-gaps-and-one-more-row.md) | X14: A ratio's gaps were its numerator's and one borrower |
+| [3803](3803-X7-a-band-is-a-cut-beside-an-edge.md) | X7: A band is a cut among the rows on one side of an edge |
+| [3804](3804-C26-levels-were-merged-by-their-size.md) | C26: Levels were merged by their size, and not by their risk |
+| [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |
+| [3908](3908-T39-a-fence-that-was-no-text-was-not-named.md) | T39: A fence that was no text was not named |
