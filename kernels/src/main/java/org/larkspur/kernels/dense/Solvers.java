@@ -1,6 +1,7 @@
 package org.larkspur.kernels.dense;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
@@ -18,15 +19,20 @@ public final class Solvers {
 
     /** @throws LarkspurException if the system is singular to working precision */
     public static Matrix solve(Matrix system, Matrix rightSides) {
+        return solveIfPivotsExceed(system.rows() * Math.ulp(1.0), system, rightSides)
+                .orElseThrow(() -> new LarkspurException(
+                        ErrorCode.NUMERICALLY_UNSTABLE,
+                        "the system is singular",
+                        "Drop columns that depend on others, or add a ridge term to the diagonal."));
+    }
+
+    /** Empty if elimination leaves no more than this share of some pivot. */
+    public static Optional<Matrix> solveIfPivotsExceed(double share, Matrix system, Matrix rightSides) {
         Balanced balanced = Balanced.of(system);
         LU<Double> factors = factor(balanced.matrix());
         Matrix upper = Stores.toMatrix(factors.getU());
-        double negligible = system.rows() * Math.ulp(1.0);
-        if (IntStream.range(0, system.rows()).anyMatch(i -> !(Math.abs(upper.get(i, i)) > negligible))) {
-            throw new LarkspurException(
-                    ErrorCode.NUMERICALLY_UNSTABLE,
-                    "the system is singular",
-                    "Drop columns that depend on others, or add a ridge term to the diagonal.");
+        if (IntStream.range(0, system.rows()).anyMatch(i -> !(Math.abs(upper.get(i, i)) > share))) {
+            return Optional.empty();
         }
         RawStore scaled = Stores.of(Cellwise.zip(BinaryOp.MULTIPLY, rightSides, Matrix.column(balanced.rowScales())));
         Matrix solution = Stores.toMatrix(factors.getSolution(scaled));
@@ -39,11 +45,15 @@ public final class Solvers {
                     "the system or its inverse is out of range",
                     "Scale the columns to a moderate size.");
         }
-        return unscaled;
+        return Optional.of(unscaled);
     }
 
     public static Matrix inverse(Matrix square) {
-        return solve(square, Cellwise.tabulate(square.rows(), square.rows(), (row, col) -> row == col ? 1 : 0));
+        return solve(square, identity(square.rows()));
+    }
+
+    public static Matrix identity(int size) {
+        return Cellwise.tabulate(size, size, (row, col) -> row == col ? 1 : 0);
     }
 
     public static double determinant(Matrix square) {

@@ -4,6 +4,7 @@ import java.util.function.UnaryOperator;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Solvers;
 import org.larkspur.language.Rounding;
 
 /**
@@ -35,6 +36,14 @@ public record Rescaling(double factor) {
                         degree < 0 ? BinaryOp.MULTIPLY : BinaryOp.DIVIDE,
                         result,
                         Matrix.scalar(Math.pow(factor, Math.abs(degree))));
+    }
+
+    /** A system none of whose pivots cancels is solved as it is, so that an ordinary fit gets no further errors. */
+    public Matrix solve(Matrix system, Matrix sides) {
+        return factor == 1
+                ? Solvers.solve(system, sides)
+                : Solvers.solveIfPivotsExceed(Disturbance.CANCELLED, system, sides)
+                        .orElseGet(() -> apply(multiple -> Solvers.solve(multiple, sides), system, -1));
     }
 
     public Matrix apply(UnaryOperator<Matrix> solver, Matrix input, double degree) {
