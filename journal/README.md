@@ -901,6 +901,7 @@ One entry for each bug, under its id.
 | [3601](3601-G25-refused-disks-displaced-newer-ones.md) | G25: old disks that the sites had refused displaced the newer ones |
 | [3602](3602-G24-a-publication-between-two-upgrades.md) | G24: a site that published between the coordinators' upgrade and its own served nothing |
 | [3603](3603-G4-why-no-small-rule-closes-it.md) | G4: why no rule at the coordinator closes it |
+| [3604](3604-the-checkers-gaps-around-a-restore.md) | The checker's gaps around a restore and a removal |
 | [3200](3200-K4-a-score-of-few-values.md) | K4: a score of few values repeats its terms too |
 | [3201](3201-K11-windows-in-carried-recipes.md) | K11: windows in carried recipes, and a margin that more runs removed |
 | [3202](3202-A2-the-last-turn-of-an-outer-loop.md) | A2: nothing corrects an outer loop's last turn |
@@ -935,6 +936,7 @@ One entry for each bug, under its id.
 | [2823](2823-M21-repeats-of-a-cancelled-job.md) | M21: Repeats of a cancelled job |
 | [2824](2824-C33-a-mode-that-hidden-rows-outnumber.md) | C33: A mode that hidden rows outnumber |
 | [2825](2825-C34-nat-changed-a-saved-models-scores.md) | C34: The text `NAT` changed a saved model's scores |
+| [2826](2826-G30-a-late-consent-stayed-on-the-leader.md) | G30: A late consent stayed on the leader |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
 | [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
@@ -953,3 +955,4 @@ One entry for each bug, under its id.
 | [3804](3804-C26-levels-were-merged-by-their-size.md) | C26: Levels were merged by their size, and not by their risk |
 | [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |
 | [3908](3908-T39-a-fence-that-was-no-text-was-not-named.md) | T39: A fence that was no text was not named |
+| [3909](3909-three-scenarios-on-three-seeds-were-not-run.md) | Three scenarios on three seeds were not run |
