@@ -946,6 +946,8 @@ One entry for each bug, under its id.
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
 | [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) | T37: A hung archive kept an upgraded site down |
 | [4100](4100-E30-whole-places-cancelled-in-a-solver.md) | E30: Errors of whole last places cancelled in a solver |
+| [4001](4001-I40-a-cumulative-append-counted-rows-twice.md) | I40: A cumulative append without keys counted rows twice |
+| [4002](4002-G40-attempt-numbers-after-the-clock-wrapped.md) | G40: Two restores gave one attempt number after the clock had wrapped |
 | [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) | T38: A flipped digit in the served ranges refused every masked product |
 | [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) | M13: An upgrade step left a revoked key in |
 | [3800](3800-C24-psi-left-out-a-lender.md) | C24: `psi` stated a shift that was not there |
@@ -956,3 +958,4 @@ One entry for each bug, under its id.
 | [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |
 | [3908](3908-T39-a-fence-that-was-no-text-was-not-named.md) | T39: A fence that was no text was not named |
 | [3909](3909-three-scenarios-on-three-seeds-were-not-run.md) | Three scenarios on three seeds were not run |
+| [4003](4003-C41-a-withheld-figure-is-shown-as-zero.md) | C41: A withheld figure is shown as 0 |
