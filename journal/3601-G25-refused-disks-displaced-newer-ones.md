@@ -15,5 +15,9 @@ Otherwise it keeps its ledger, stays out, and logs why. Once the last old disk i
 **What stays, by reading.** If the old disks' marks gain more revisions than the newer ones had, a newer mark is taken for old. That coordinator keeps its ledger, but waits for entries that nobody has.
 The log therefore still says to stop all coordinators first.
 
+**What an independent model-run attempt found.** With newer disks at two coordinators and the refused one at the third, nobody serves. The old disk's later term makes the two vote only for it, and they then resist it.
+Emptying the third ends that, and the log and the manual now say so. Once, after such a run, all three newer disks waited too, as above. The fix is kept, since the earlier bug set jobs aside in silence.
+Letting a refused leader give way to two peers that resist it was not tried. `twoNewerDisksServeBesideAnOldOneThatWasRefused` is marked as expected to fail.
+
 **Test.** `OldLedgerTest.newerDisksThatComeBackOneAtATimeKeepTheirLedger`.
 The same steps kept every job on real processes, once.

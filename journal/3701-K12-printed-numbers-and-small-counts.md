@@ -31,3 +31,6 @@ a last gradient or a count of turns, which differ between correct engines. Judgi
 **Cost.** A script that prints a count at a tie now fails, though its outputs are stable. So does one that only prints, and shows more digits than it has. No run or round trip is added to a job that completes, unless it needs the proof.
 
 **Tests.** `SingleNumbersTest`, and `UnfollowedTiesTest.aPrintedValueThatRoundingDecidesIsRefused`. `soIsOneThatALoopHasIteratedOn` and `aSmallCellThatIsOnlyRoundingIsRefused` there are expected to fail.
+
+**An independent model-run attempt** found three holes, with a tie that was made on purpose. Beside any output, a count that is shown without a point, as `nrow` is, passes for a rounded fraction.
+A job's largest sum sets what may be a residual, so beside 1.4e18 two counts may be 4,096 apart. And a table that a loop fills counts as iterated. None is mended.

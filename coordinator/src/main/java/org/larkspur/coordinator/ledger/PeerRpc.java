@@ -287,7 +287,7 @@ final class PeerRpc implements RaftServerRpc {
                 resistedTerm = request.getLeaderTerm();
                 LOG.error(
                         "the leader lacks entry {}, and no site has told of a later ledger than this one, so it is kept."
-                                + " Give the other coordinators their newer disks too",
+                                + " Give the other coordinators their newer disks too. If only one lacks them, empty its state_dir and mark_dir",
                         applied);
             }
             throw new IOException("this coordinator holds another history");

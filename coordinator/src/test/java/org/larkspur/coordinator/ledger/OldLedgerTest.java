@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -23,6 +24,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
+import org.larkspur.testing.KnownIssue;
 
 /** Every disk of every coordinator is put back, so that only the sites know better. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -76,33 +78,8 @@ class OldLedgerTest {
     @Test
     void newerDisksThatComeBackOneAtATimeKeepTheirLedger() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
-            for (Node node : cluster.nodes) {
-                node.stop();
-                Folders.copy(node.stateDir.getParent(), snapshotOf(node));
-            }
-            startAll(cluster);
-            Node leader = cluster.leader();
-            // So that the newer marks have had more revisions than the old ones will gain.
-            List<String> later = IntStream.range(0, 20)
-                    .mapToObj(seed -> leader.ada().complete(seed, 1))
-                    .toList();
-            await().until(() -> cluster.nodes.stream()
-                    .allMatch(
-                            node -> node.ledger.job(new JobId(later.getLast())).isPresent()));
-            long newerTerm = leader.ledger.replica().info().getCurrentTerm();
-            for (Node node : cluster.nodes) {
-                node.stop();
-                Folders.copy(node.stateDir.getParent(), folder.resolve("newer-" + node.name));
-                Folders.copy(snapshotOf(node), node.stateDir.getParent());
-            }
-            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
-            Node elected = startUntilRefused(cluster);
-            while (elected.ledger.replica().info().getCurrentTerm() <= newerTerm) {
-                for (Node node : cluster.nodes) {
-                    node.stop();
-                }
-                elected = startUntilRefused(cluster);
-            }
+            String last = runOnOldDisksUntilRefused(cluster);
+            Node elected = refused(cluster);
 
             for (Node node : cluster.others(elected)) {
                 mountNewerDisks(node);
@@ -111,8 +88,25 @@ class OldLedgerTest {
             }
             mountNewerDisks(elected);
 
-            NewLedgerTest.serving(cluster).ada().assertDrawn(later.getLast(), 19, 1);
+            NewLedgerTest.serving(cluster).ada().assertDrawn(last, 19, 1);
             assertThat(Folders.named(folder, "damaged-")).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "G25: a refused old disk outranks two newer ones, which resist it", symptom = "nobody serves")
+    void twoNewerDisksServeBesideAnOldOneThatWasRefused() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            runOnOldDisksUntilRefused(cluster);
+            for (Node node : cluster.others(refused(cluster))) {
+                mountNewerDisks(node);
+            }
+
+            assertThatCode(() -> await().atMost(Duration.ofSeconds(20))
+                            .until(() -> cluster.nodes.stream()
+                                    .anyMatch(node -> node.leads() && !node.ledger.awaitsSites())))
+                    .as("nobody serves")
+                    .doesNotThrowAnyException();
         }
     }
 
@@ -366,6 +360,37 @@ class OldLedgerTest {
 
     private static Optional<SiteReport> saw(LedgerProgress progress) {
         return Optional.of(new SiteReport(progress.term(), progress));
+    }
+
+    /** @return the last job that only the newer disks have. The old ones have gained a later term than theirs */
+    private String runOnOldDisksUntilRefused(Coordinators cluster) throws IOException {
+        for (Node node : cluster.nodes) {
+            node.stop();
+            Folders.copy(node.stateDir.getParent(), snapshotOf(node));
+        }
+        startAll(cluster);
+        Node leader = cluster.leader();
+        // So that the newer marks have had more revisions than the old ones will gain.
+        List<String> later = IntStream.range(0, 20)
+                .mapToObj(seed -> leader.ada().complete(seed, 1))
+                .toList();
+        await().until(() -> cluster.nodes.stream()
+                .allMatch(node -> node.ledger.job(new JobId(later.getLast())).isPresent()));
+        long newerTerm = leader.ledger.replica().info().getCurrentTerm();
+        for (Node node : cluster.nodes) {
+            node.stop();
+            Folders.copy(node.stateDir.getParent(), folder.resolve("newer-" + node.name));
+            Folders.copy(snapshotOf(node), node.stateDir.getParent());
+        }
+        cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+        Node elected = startUntilRefused(cluster);
+        while (elected.ledger.replica().info().getCurrentTerm() <= newerTerm) {
+            for (Node node : cluster.nodes) {
+                node.stop();
+            }
+            elected = startUntilRefused(cluster);
+        }
+        return later.getLast();
     }
 
     private static void startAll(Coordinators cluster) throws IOException {
