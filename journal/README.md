@@ -955,3 +955,4 @@ One entry for each bug, under its id.
 | [3805](3805-X15-an-old-append-denied-every-job.md) | X15: An append that 0.2.0 had served made the upgraded site deny every job |
 | [3908](3908-T39-a-fence-that-was-no-text-was-not-named.md) | T39: A fence that was no text was not named |
 | [3909](3909-three-scenarios-on-three-seeds-were-not-run.md) | Three scenarios on three seeds were not run |
+| [3704](3704-E12-cells-whose-roundings-lean.md) | E12: cells of X'X whose roundings lean one way |

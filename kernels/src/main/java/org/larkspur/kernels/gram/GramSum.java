@@ -3,12 +3,13 @@ package org.larkspur.kernels.gram;
 import java.util.Arrays;
 
 /**
- * A table of cross products that several threads add to. A panel is summed in registers, a few dozen panels in a
+ * A table of cross products that several threads add to. A panel is summed in registers, a few panels in a
  * thread's {@link Share}, and the shares here with their rounding errors carried along. No plain sum is longer than a
  * panel, so the error does not grow with the rows.
  */
 public final class GramSum {
-    static final int PANELS_IN_A_SHARE = 64;
+    /** Where small rows follow large ones, each panel that is added plainly may lose half a last place, all the same way. */
+    static final int PANELS_IN_A_SHARE = 4;
 
     final GramShape shape;
     private final double[] total;

@@ -39,6 +39,23 @@ class GramKernelTest {
         }
     }
 
+    /** Each later panel adds 0.39 of a last place, which a plain sum drops. */
+    @Test
+    void smallPanelsAfterALargeOneAreNotRoundedAway() {
+        GramSum sum = new GramSum(new GramShape(1, 1, true));
+        GramSum.Share share = sum.newShare();
+        for (int i = 0; i <= 60; i++) {
+            Panel panel = new Panel(1);
+            double[] row = new double[Panel.widthFor(1)];
+            row[0] = i == 0 ? 1 : 0x1.4p-27;
+            panel.add(row, new double[row.length], 1);
+            share.add(panel, panel);
+        }
+        share.handIn();
+
+        assertThat(sum.table()[0]).isCloseTo(1 + 60 * 0x1.4p-27 * 0x1.4p-27, within(2 * Math.ulp(1.0)));
+    }
+
     @Test
     void theErrorDoesNotGrowWithTheRows() {
         Panel panel = randomPanel(1, Panel.ROWS);

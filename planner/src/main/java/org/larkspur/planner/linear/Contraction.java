@@ -21,6 +21,18 @@ final class Contraction {
     /** Terms that are up to so many times a result round away less than 1e-9 of it. */
     private static final double HARMLESS_BALANCE = 0x1p20;
 
+    /**
+     * A site adds up to 128 rows plainly. Where terms repeat, those roundings lean one way, and a cell is
+     * dozens of last places off. With their margin the perturbed runs cover that if their errors are so many times the usual.
+     */
+    private static final double LEANING = 12;
+
+    /** A result that keeps this share of its terms is within 1e-9 all the same. */
+    private static final double LEAST_KEPT = 0x1p-11;
+
+    /** One that keeps less than this fails by the usual errors if it is written, and is a gradient or a residual otherwise. */
+    private static final double FEW_DIGITS = 0x1p-21;
+
     private final List<Block> blocks;
     private final Part part;
     private final boolean sumOfSquares;
@@ -179,8 +191,17 @@ final class Contraction {
             inexact[i] += excess * Math.abs(cells[i])
                     + (passesForExact(cells[i], balances[i], products[i]) ? 0 : balances[i]);
             // A pivot rounds away the digits of much smaller cells, and may leave a whole number that looks exact.
-            cells[i] = SafeRange.cancels(cells[i], inexact[i]) ? rounding.disturb(cells[i], inexact[i]) : cells[i];
+            double size = sizeOfError(Math.abs(cells[i]), inexact[i]);
+            cells[i] = size > 0 ? rounding.disturb(cells[i], size) : cells[i];
         }
+    }
+
+    /** The size in whose last place a cell errs beyond what its table's own errors do, or zero. */
+    private static double sizeOfError(double cell, double terms) {
+        if (cell < LEAST_KEPT * terms && cell >= FEW_DIGITS * terms && cell != Math.rint(cell)) {
+            return LEANING * terms;
+        }
+        return SafeRange.cancels(cell, terms) ? terms : 0;
     }
 
     /**

@@ -1,0 +1,33 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.Matrix;
+
+/** A site's cells of X'X can be dozens of last places off where terms repeat, so little may cancel between them. */
+class LeaningCellsTest {
+    private static final String GAP = "B = sum((read('Z') - read('X')) ^ 2)";
+
+    /** A 30,000th of the squares is left, and no pass can take it from the rows. */
+    @Test
+    void aSumOfSquaresThatSuchCellsWouldSpoilIsRefused() {
+        withFee(2.51).assertFails(GAP, ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @Test
+    void oneThatKeepsMoreIsReturned() throws InterruptedException {
+        Scripts scripts = withFee(13.1);
+
+        assertThat(scripts.run(GAP).get(0, 0) / scripts.pooled(GAP).get(0, 0)).isBetween(1 - 1e-10, 1 + 1e-10);
+    }
+
+    private static Scripts withFee(double fee) {
+        Matrix due = table(1, (row, _) -> row % 61 == 0 ? 839.19 : 2.01);
+        Matrix paid = table(1, (row, _) -> due.get(row, 0) + (row % 4 == 0 ? fee : 0));
+        return new Scripts(
+                new MemoryConsortium().atLenders("X", due).atPartner("Z", paid).optingIn(), "");
+    }
+}
