@@ -11,16 +11,18 @@ The coordinator then let such cells cancel by up to 1e5. It gave the result an e
 **Fix.**
 
 - A share is handed in to the compensated sum after 4 panels.
-- A fraction that keeps between 2^-21 and 2^-11 of its terms is perturbed by 12 times their last place. The job is then refused under that plan, and runs as written.
+- A fraction that keeps between 2^-21 and 2^-11 of its terms is perturbed by 3 times their last place, and a sum of squares by 12 times. The job is then refused under that plan, and runs as written.
 
-The second alone made the first three kinds right or refused on all the books that were tried: 124, 240 and 60. It left `lm` and `inv` wrong on 2 of 60, since the script itself cancels there.
-With the first none is wrong, and the worst error fell from 3.9 times its estimate to 1.1 times.
+The second alone, with 12 for all results, made the first three kinds right or refused on all the books that were tried: 124, 240 and 60. It left `lm` and `inv` wrong on 2 of 60, since the script itself cancels there.
+With the first none is wrong, and the worst error fell from 3.9 times its estimate to between 1.1 and 1.3 times.
+
+**What failed.** A factor of 12 for all results refused two right products in `ReorderedArithmeticTest`. A factor of 3 for all left 5 of the 60 gaps across a partner wrong.
 
 **Why a window.** A smaller remainder fails by the usual errors if it is written. Otherwise it is a converged gradient, to which larger errors were not given for fear of refusing ordinary fits. Whole results are left alone, since they are counts as a rule.
 
-**Left.** A panel's own 128 rows are still added plainly, so the estimate has no margin to spare on such books. A remainder under 2^-21 that is a small part of an output is judged by the usual errors.
+**Left.** A product across sites that cancels and is no sum of squares has only the smaller factor, which may not cover it. A panel's own 128 rows are still added plainly, so the estimate has no margin to spare on such books. A remainder under 2^-21 that is a small part of an output is judged by the usual errors.
 
-**Cost.** A result that cancels by more than about 10,000 takes a second attempt. Across a partner it is refused: all 54 of those 60 books that the gates admitted, most of which had been right.
+**Cost.** A result that cancels by more than about 10,000 (a sum of squares) or 40,000 takes a second attempt. Across a partner it is refused, as were nearly all of those 60 books, though most had been right.
 A wide table's threads take its lock 16 times as often. That was not timed, and the figures of speed are from before it.
 
 **Tests.** `LeaningCellsTest`, and `GramKernelTest.smallPanelsAfterALargeOneAreNotRoundedAway`.

@@ -25,7 +25,10 @@ final class Contraction {
      * A site adds up to 128 rows plainly. Where terms repeat, those roundings lean one way, and a cell is
      * dozens of last places off. With their margin the perturbed runs cover that if their errors are so many times the usual.
      */
-    private static final double LEANING = 12;
+    private static final double LEANING = 3;
+
+    /** The same for a sum of squares, which may rest on a product across sites, and then errs most. */
+    private static final double LEANING_OF_SQUARES = 12;
 
     /** A result that keeps this share of its terms is within 1e-9 all the same. */
     private static final double LEAST_KEPT = 0x1p-11;
@@ -197,9 +200,9 @@ final class Contraction {
     }
 
     /** The size in whose last place a cell errs beyond what its table's own errors do, or zero. */
-    private static double sizeOfError(double cell, double terms) {
+    private double sizeOfError(double cell, double terms) {
         if (cell < LEAST_KEPT * terms && cell >= FEW_DIGITS * terms && cell != Math.rint(cell)) {
-            return LEANING * terms;
+            return (sumOfSquares ? LEANING_OF_SQUARES : LEANING) * terms;
         }
         return SafeRange.cancels(cell, terms) ? terms : 0;
     }
