@@ -927,7 +927,7 @@ One entry for each bug, under its id.
 | [3701](3701-K12-printed-numbers-and-small-counts.md) | K12: printed numbers and small counts |
 | [3702](3702-K11-the-range-of-a-cancelled-mean.md) | K11: the range of a cancelled mean |
 | [2816](2816-E20-a-cosine-beside-its-peak.md) | E20: A cosine beside its peak passed for exact |
-| [2817](2817-E21-a-remainder-that-was-none.md) | E21: `%%` gave no remainder, and `1 ^ NaN` no value |
+| [2817](2817-E21-a-remainder-that-was-none.md) | E21: `%%` gave no remainder |
 | [2818](2818-C30-yes-and-no-were-unseen-levels.md) | C30: `yes` and `no` were scored as unseen levels |
 | [2819](2819-C31-days-met-a-model-of-ticks.md) | C31: Days met a model that was fitted on ticks |
 | [2820](2820-M20-a-withheld-dataset-did-not-exist.md) | M20: Python said that a withheld dataset does not exist |

@@ -21,6 +21,11 @@ from ._labels import Matrix
 from .catalog import Column, suggestion
 
 
+def _power(x: Any, y: Any) -> Any:
+    """The sites, unlike NumPy, have no value for 1 to a missing or infinite power."""
+    return np.where((np.abs(x) == 1) & ~np.isfinite(y), np.nan, np.power(x, y))
+
+
 def _remainder(x: Any, y: Any) -> Any:
     """As at the sites, 0.9 is a multiple of 0.1, and the remainder of a huge number is exact."""
     times = np.floor(np.divide(x, y))
@@ -36,7 +41,7 @@ OPERATORS: dict[str, tuple[str, Callable[..., Any]]] = {
     "Div": ("({} / {})", np.divide),
     "FloorDiv": ("({} %/% {})", lambda x, y: np.floor(np.divide(x, y))),
     "Mod": ("({} %% {})", _remainder),
-    "Pow": ("({} ^ {})", np.power),
+    "Pow": ("({} ^ {})", _power),
     "USub": ("(-{})", np.negative),
     "Lt": ("({} < {})", np.less),
     "LtE": ("({} <= {})", np.less_equal),

@@ -37,7 +37,7 @@ ARITHMETIC = {
     "Div": QUOTIENT,
     "FloorDiv": f"floor({QUOTIENT})",
     "Mod": REMAINDER,
-    "Pow": "CASE WHEN {1} = 0 OR {0} = 1 THEN 1e0 ELSE pow({0}, {1}) END",
+    "Pow": f"CASE WHEN {{1}} = 0 THEN 1e0 WHEN abs({{0}}) <> 1 OR abs({{1}}) < {INF} THEN pow({{0}}, {{1}}) END",
     "USub": "-{0}",
     "abs": "abs({0})",
     "exp": "exp({0})",

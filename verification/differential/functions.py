@@ -81,9 +81,11 @@ class Functions:
     def _power(self, base, exponent):
         if np.size(exponent) == 1 and scalar(exponent) in (1, 2):
             return (base * base if scalar(exponent) == 2 else base) + np.zeros_like(exponent) * -1
+        # As in Java, where C says 1.
+        undefined = (np.abs(base) == 1) & ~np.isfinite(exponent)
         # NumPy takes a square root for a power of 0.5, and so gives NaN for minus infinity.
         powers = np.power(np.where((base == -np.inf) & (exponent == 0.5), np.inf, base), exponent)
-        return self._arithmetic.library(self._cast(powers))
+        return self._arithmetic.library(self._cast(np.where(undefined, np.nan, powers)))
 
     # Cells
 

@@ -98,7 +98,7 @@ def test_an_expression_is_the_same_in_pandas_at_home_and_at_the_sites(client):
         "(age - 40) % -7": (LOANS.age - 40) % -7,
         "age // gappy": finite(LOANS.age // LOANS.gappy),
         "age % gappy": LOANS.age % LOANS.gappy,
-        "ltv ** gappy": LOANS.ltv**LOANS.gappy,
+        "ltv ** gappy": (LOANS.ltv**LOANS.gappy).mask(LOANS.gappy.isna()),
         "log(debt)": finite(LOANS.log_debt),
         "sqrt(x)": np.sqrt(LOANS.x),
         "fillna(log(debt), -1)": finite(LOANS.log_debt).fillna(-1),

@@ -40,7 +40,7 @@ public enum BinaryOp {
             case SUBTRACT -> x - y;
             case MULTIPLY -> x * y;
             case DIVIDE -> x / y;
-            case POWER -> y == 2 ? x * x : y == -1 ? 1 / x : power(x, y);
+            case POWER -> y == 2 ? x * x : y == -1 ? 1 / x : Math.pow(x, y);
             case MODULO -> remainder(x, y);
             case INTEGER_DIVIDE -> Math.floor(x / y);
             case MIN -> Math.min(x, y);
@@ -55,11 +55,6 @@ public enum BinaryOp {
             case OR -> x != 0 || y != 0 ? 1 : 0;
             case XOR -> (x != 0) != (y != 0) ? 1 : 0;
         };
-    }
-
-    /** As in IEEE 754. Java's has no value for 1 to a missing or infinite power. */
-    private static double power(double x, double y) {
-        return x == 1 || (x == -1 && Double.isInfinite(y)) ? 1 : Math.pow(x, y);
     }
 
     /**

@@ -130,9 +130,9 @@ final class CellRules {
         }
         boolean overPole = !base.isSurelyTrue() && isNegative(base.low()) && exponent.low() < 0;
         boolean sometimesWhole = base.low() < 0 && exponent.isOpen() && Math.floor(exponent.high()) >= exponent.low();
-        // NaN to the power of zero is one, so is one to any power, and minus infinity has roots.
+        // NaN to the power of zero is one, one to an infinite power is NaN, and minus infinity has roots.
         boolean sometimesNaN = (base.isNaN() && exponent.holds(0))
-                || (!Double.isFinite(exponent.size()) && (base.holds(1) || base.holds(-1)))
+                || (Double.isInfinite(exponent.size()) && (base.holds(1) || base.holds(-1)))
                 || base.holds(Double.NEGATIVE_INFINITY);
         if (overPole || sometimesWhole || sometimesNaN) {
             return Range.ANYTHING;
