@@ -959,3 +959,4 @@ One entry for each bug, under its id.
 | [3909](3909-three-scenarios-on-three-seeds-were-not-run.md) | Three scenarios on three seeds were not run |
 | [3704](3704-E12-cells-whose-roundings-lean.md) | E12: cells of X'X whose roundings lean one way |
 | [4003](4003-C41-a-withheld-figure-is-shown-as-zero.md) | C41: A withheld figure is shown as 0 |
+| [3705](3705-E13-E14-two-needless-refusals.md) | E13, E14: two needless refusals, and a slow fill |

@@ -1,0 +1,44 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.larkspur.testing.KnownIssue;
+
+/** Ordinary scripts that have one answer, and are refused. */
+class NeedlessRefusalsTest {
+    private final Random random = new Random(0);
+    private final Scripts scripts = new Scripts(
+            new MemoryConsortium()
+                    .atLenders(
+                            "X", table(2, (row, col) -> col == 0 ? 0.05 + random.nextDouble() / 5 : 12 + row % 5 * 12))
+                    .atPartner("Z", table(1, (_, _) -> 1 + random.nextDouble()))
+                    .optingIn(),
+            "X = read('X'); rate = X[, 1]; term = X[, 2]; debt = read('Z')\n");
+
+    @Test
+    void aPartnersColumnTimesTheInverseOfALendersIsSummed() throws InterruptedException {
+        scripts.assertRight("B = mean(debt * (1 / rate))");
+    }
+
+    @Test
+    @KnownIssue(value = "E13: a quotient across sites is not split into factors", symptom = "not to raise a throwable")
+    void soIsTheirQuotient() {
+        assertThatCode(() -> scripts.assertRight("B = mean(debt / rate)")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownIssue(value = "E14: an iteration within each row is refused", symptom = "not to raise a throwable")
+    void newtonsMethodForEachLoansRateMayRunPastConvergence() {
+        assertThatCode(() -> scripts.assertRight("""
+                pay = (1 + rate * term / 12) / term; r = rate / 12
+                for (i in 1:8) {
+                  v = (1 + r) ^ (-term)
+                  r = r - (pay * (1 - v) / r - 1) / (pay * (term * v / (1 + r) / r - (1 - v) / r ^ 2))
+                }
+                B = mean(12 * r)
+                """)).doesNotThrowAnyException();
+    }
+}
