@@ -12,7 +12,7 @@
 |---|---|
 | A list of the packed outputs in the command and in the console | Two more copies of what the scripts know, and the API's other clients stay wrong |
 | A mark on the output | It changes the stored report and the API, and each client still unpacks |
-| Let the library write NaN | The right cure. It changes the accuracy check, the API's JSON, models and stored results, which is too much to test at the end of a round |
+| Let the library write NaN | The right cure. It changes the accuracy check, the API's JSON, models and stored results, which was too much to test in the time |
 
 The manual now gives the format.
 
