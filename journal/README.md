@@ -939,6 +939,7 @@ One entry for each bug, under its id.
 | [2826](2826-G30-a-late-consent-stayed-on-the-leader.md) | G30: A late consent stayed on the leader |
 | [2827](2827-what-all-the-fixes-cost-the-burst.md) | What all the fixes cost the burst |
 | [2828](2828-a-second-reading-of-the-last-changed-tests.md) | A second reading of the last changed tests |
+| [2829](2829-the-last-checks.md) | The last checks |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
 | [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
