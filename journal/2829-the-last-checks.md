@@ -31,10 +31,11 @@ The last two together refuse 126 of 8,039, or 1.57%. The first of them alone is 
 
 ## The first cases
 
-No case that ended showed its bug. Three gave no verdict, and passed when run again:
+The run was stopped for lack of time after 172 of 195 cases. Those left are all of earlier bugs: some of H15 to H25, L1, L5, and tables P and S.
+162 passed, and none showed its bug. Three gave no verdict, and passed when run again:
 
 - E2's job was still running at its time limit.
 - In G7's, a lone coordinator that had been killed did not serve within 60 s. Its log was not kept, so **that is unexplained.**
 - In N16's, a site ended at its start and logged no error. **That is unexplained too.**
 
-Others cannot set themselves up: X10's and W5's lack `--allow-dropped-rows`, and [3500](3500-a-second-reading-of-loosened-tests.md) has those that tests have replaced.
+Seven cannot set themselves up: X10's and W5's lack `--allow-dropped-rows`, and [3500](3500-a-second-reading-of-loosened-tests.md) has those that tests have replaced.
