@@ -83,6 +83,18 @@ def test_a_completed_job_shows_its_plan_result_and_provenance(page, client):
     assert np.array_equal(np.loadtxt(page.downloads / "w.csv"), result["w"].ravel())
 
 
+def test_a_figure_that_the_library_lacks_is_no_zero(page, named, client, tmp_path):
+    result = client.run("library:describe", {"data": "loans", "columns": "utilisation", "moments": False})
+    assert np.isnan(result["moments"][0]).tolist() == [False] * 2 + [True] * 4
+
+    command("fetch", result.job_id, "--dir", named.folder, "--out", tmp_path)
+    np.testing.assert_array_equal(np.loadtxt(tmp_path / "moments.csv", delimiter=","), result["moments"])
+
+    page.find("a.job", "Each column's count").click()
+    page.find(".outputs tr", "NaN NaN NaN NaN")
+    page.find(".outputs tr", "(not finite) 0 0 1 1 1 1")
+
+
 def test_markup_in_a_script_or_an_error_stays_text(page, client):
     start = f'# {MARKUP}\nm = mean(read("loans")[, 5]) # {MARKUP}\n'
     completed = client.run(start + "print($text)\nwrite(m, $text)", {"text": MARKUP})

@@ -74,6 +74,10 @@ public final class Planner {
         return explain(forcing, Optional::empty);
     }
 
+    public Script script() {
+        return script;
+    }
+
     /** @param objection tells why no proof will cover the script's descent, if none will */
     public Explanation explain(Forcing forcing, Supplier<Optional<String>> objection) {
         return PlanningBudget.within(timeLimit, () -> explanation(forcing, objection));

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
 import org.larkspur.cli.Json;
-import org.larkspur.testing.KnownIssue;
 
 class PooledRunTest {
     private static final String COPY = "write(read($X) * $by, $B)";
@@ -179,7 +178,6 @@ class PooledRunTest {
 
     /** A constant column has no correlation. */
     @Test
-    @KnownIssue(value = "C41: the library's tables are shown packed, with 0 for NaN", symptom = "but was: 0.0")
     void aFigureThatTheLibraryDoesNotHaveIsNoZero() throws IOException {
         write("data/a/homes.csv", "age,price\n" + "1,5\n2,5\n".repeat(30));
         Path out = scratch.resolve("out");

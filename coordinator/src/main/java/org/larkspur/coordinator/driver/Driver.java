@@ -112,7 +112,7 @@ public final class Driver implements Engine {
                         int passes,
                         int evaluations,
                         int turns) -> {
-                    return resultOf(verdict, new JobResult.Prediction(passes, evaluations, turns));
+                    return resultOf(planner, verdict, new JobResult.Prediction(passes, evaluations, turns));
                 }
                 case ProvenLoop.Outcome.GivenUp(String reason) ->
                     LOG.info("{} steps its loop beside a perturbed run, since {}", attempt, reason);
@@ -158,7 +158,7 @@ public final class Driver implements Engine {
                     .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
         }
         return switch (verdict) {
-            case AccuracyVerdict.Vouched vouched -> resultOf(vouched, JobResult.Prediction.NONE);
+            case AccuracyVerdict.Vouched vouched -> resultOf(planner, vouched, JobResult.Prediction.NONE);
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             case AccuracyVerdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
@@ -172,8 +172,9 @@ public final class Driver implements Engine {
         };
     }
 
-    private static JobResult resultOf(AccuracyVerdict.Vouched vouched, JobResult.Prediction prediction) {
-        List<Progress.Output> outputs = vouched.result().outputs();
+    private static JobResult resultOf(
+            Planner planner, AccuracyVerdict.Vouched vouched, JobResult.Prediction prediction) {
+        List<Progress.Output> outputs = planner.script().outputsOf(vouched.result());
         return new JobResult(
                 IntStream.range(0, outputs.size())
                         .mapToObj(i -> new JobResult.Output(

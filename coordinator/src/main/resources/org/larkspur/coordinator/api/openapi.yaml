@@ -120,7 +120,10 @@ paths:
                   cols: {type: integer}
                   row_names: {type: array, items: {type: string}}
                   col_names: {type: array, items: {type: string}}
-                  values: {type: array, items: {type: number}}
+                  values:
+                    description: Only a table of the library can have cells that are not finite.
+                    type: array
+                    items: {oneOf: [{type: number}, {type: string, enum: ["NaN", "Infinity", "-Infinity"]}]}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 

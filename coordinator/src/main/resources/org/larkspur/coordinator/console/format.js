@@ -37,6 +37,7 @@ export function moment(time) {
 }
 
 export function cell(number) {
+  if (!Number.isFinite(number)) return String(number);
   const size = Math.abs(number);
   if (Number.isInteger(number) && size < 1e15) return String(number);
   return size < 1e-4 || size >= 1e7 ? number.toExponential(5) : number.toPrecision(7);

@@ -133,10 +133,18 @@ public final class Script {
         return read;
     }
 
+    /** A finished run's outputs as the analyst gets them, with NaN for each figure that the library withholds. */
+    public List<Progress.Output> outputsOf(Progress.Finished run) {
+        return program.isOfTheLibrary()
+                ? run.outputs().stream().map(PackedTables::restored).toList()
+                : run.outputs();
+    }
+
     /** Runs on whole matrices in this process, with no rewrites, no privacy rules and all the memory there is. */
     public Progress.Finished runOn(Map<String, Object> args, Datasets.Pooled data) {
         try {
-            return (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance();
+            var run = (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance();
+            return new Progress.Finished(outputsOf(run), run.printed(), run.figures());
         } catch (OutOfMemoryError _) {
             throw Errors.limit(
                     "the pooled run needs more memory than this machine can give it",
