@@ -22,21 +22,42 @@ def _loans(random, term, rows, shares):
     return pd.DataFrame({"term": term, "rate": rates(shares), "months": months, "fee": rates(fewer)})
 
 
-@pytest.fixture(scope="module")
-def client(tmp_path_factory):
+def _books():
     """Over half of the long loans' rates are under 9.9, and about twenty of each lender's short ones."""
     random = np.random.default_rng(3)
     books = {}
     for first, site in enumerate(["north", "south"]):
         both = [_loans(random, "long", 9000, [0.55, 0.05, 0.4]), _loans(random, "short", 1000, [0.02, 0.58, 0.4])]
         books[site] = pd.concat(both).set_axis(range(first * 10_000, (first + 1) * 10_000))
-    with cluster_of(tmp_path_factory.mktemp("hidden"), books, LIBRARY) as cluster:
+    for loans in books.values():
+        few = np.where(loans.term == "long", 0.15, 0.02)
+        for name, others in {"capped": (2, 9), "floored": (11, 15)}.items():
+            loans[name] = np.where(random.random(10_000) < few, random.uniform(*others, 10_000).round(2), 9.9)
+    return books
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    with cluster_of(tmp_path_factory.mktemp("hidden"), _books(), LIBRARY) as cluster:
         yield larkspur.connect(cluster.folder)
 
 
 def test_one_segments_commonest_value_is_not_given_for_anothers_quartile(client):
     assert np.isnan(client.quantiles("loans", "rate", 0.25, where='term == "long"').value.item())
     assert client.quantiles("loans", "rate", 0.25, where='term == "short"').value.item() == 9.9
+
+
+def test_nor_is_it_where_the_threshold_is_higher(tmp_path):
+    with cluster_of(tmp_path, _books(), LIBRARY | {"threshold": 200, "fold_seeds": []}) as cluster:
+        client = larkspur.connect(cluster.folder)
+        assert np.isnan(client.quantiles("loans", "rate", 0.25, where='term == "long"').value.item())
+        assert client.quantiles("loans", "rate", 0.25, where='term == "short"').value.item() == 9.9
+
+
+@pytest.mark.parametrize("column, tail", [("capped", 0.05), ("floored", 0.95)])
+def test_the_commonest_value_is_the_median_and_no_quantile_of_a_hidden_tail(client, column, tail):
+    found = client.quantiles("loans", column, [tail, 0.5, 1 - tail], where='term == "long"')
+    np.testing.assert_array_equal(found.value, [np.nan, 9.9, 9.9])
 
 
 def test_the_shift_that_they_hide_is_not_reported_as_none(client):
