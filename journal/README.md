@@ -940,6 +940,8 @@ One entry for each bug, under its id.
 | [2827](2827-what-all-the-fixes-cost-the-burst.md) | What all the fixes cost the burst |
 | [2828](2828-a-second-reading-of-the-last-changed-tests.md) | A second reading of the last changed tests |
 | [2829](2829-the-last-checks.md) | The last checks |
+| [2830](2830-T60-a-consent-was-spent-before-the-start-it-was-meant-for.md) | T60: A consent was spent before the start that it was meant for |
+| [2831](2831-the-recorder-of-syncs-met-other-events.md) | The recorder of syncs met other events |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
 | [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |

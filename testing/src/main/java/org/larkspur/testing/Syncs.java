@@ -9,6 +9,7 @@ import jdk.jfr.consumer.RecordingFile;
 
 /** No test can cut the power. This tells instead which files and folders were synced, by the JVM's flight recorder. */
 public final class Syncs {
+    private static final String SYNC = "jdk.FileForce";
 
     public interface Action {
         void run() throws Exception;
@@ -20,12 +21,14 @@ public final class Syncs {
     public static List<Path> during(Action action) throws Exception {
         Path events = Files.createTempFile("syncs", ".jfr");
         try (Recording recording = new Recording()) {
-            recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+            recording.enable(SYNC).withoutThreshold().withoutStackTrace();
             recording.start();
             action.run();
             recording.stop();
             recording.dump(events);
+            // Every recording also gets JUnit's events, about the tests that end meanwhile.
             return RecordingFile.readAllEvents(events).stream()
+                    .filter(event -> event.getEventType().getName().equals(SYNC))
                     .map(event -> event.getString("path"))
                     .filter(Objects::nonNull)
                     .map(Path::of)

@@ -420,7 +420,10 @@ public final class Ledger implements Closeable {
                     && !replica.machine().shouldLetAnotherLead()
                     && replica.hearsMajority()) {
                 Thread.sleep(WATCH_PERIOD);
-                witnesses.open();
+                // A lone ledger serves despite damaged rows. A consent to give those up is meant for its next start.
+                if (!(config.isAlone() && replica.machine().isDamaged())) {
+                    witnesses.open();
+                }
                 held.keepTime(System.nanoTime());
                 hearLateSites(held);
             }

@@ -418,7 +418,9 @@ class LoneCoordinatorTest {
                 assertThat(node.ada().get("/v1/jobs/" + hit).status()).isEqualTo(status);
                 node.ada().assertDrawn(before, 1, 1000);
                 node.ada().assertDrawn(after, 3, 1);
-                Files.createFile(node.stateDir.resolve("accept-loss"));
+                Path consent = Files.createFile(node.stateDir.resolve("accept-loss"));
+                boolean isNeeded = status == 503;
+                await().during(Duration.ofSeconds(1)).until(() -> Files.exists(consent) == isNeeded);
             }
         }
     }
