@@ -3,7 +3,8 @@ package org.larkspur.coordinator.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
 
@@ -12,21 +13,23 @@ class LeaningCellsTest {
     private static final String GAP = "B = sum((read('Z') - read('X')) ^ 2)";
 
     /** A 30,000th of the squares is left, and no pass can take it from the rows. */
-    @Test
-    void aSumOfSquaresThatSuchCellsWouldSpoilIsRefused() {
-        withFee(2.51).assertFails(GAP, ErrorCode.NUMERICALLY_UNSTABLE);
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0x1p30})
+    void aSumOfSquaresThatSuchCellsWouldSpoilIsRefusedInAnyCurrency(double unit) {
+        withFee(2.51, unit).assertFails(GAP, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
-    @Test
-    void oneThatKeepsMoreIsReturned() throws InterruptedException {
-        Scripts scripts = withFee(13.1);
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0x1p30})
+    void oneThatKeepsMoreIsReturned(double unit) throws InterruptedException {
+        Scripts scripts = withFee(13.1, unit);
 
         assertThat(scripts.run(GAP).get(0, 0) / scripts.pooled(GAP).get(0, 0)).isBetween(1 - 1e-10, 1 + 1e-10);
     }
 
-    private static Scripts withFee(double fee) {
-        Matrix due = table(1, (row, _) -> row % 61 == 0 ? 839.19 : 2.01);
-        Matrix paid = table(1, (row, _) -> due.get(row, 0) + (row % 4 == 0 ? fee : 0));
+    private static Scripts withFee(double fee, double unit) {
+        Matrix due = table(1, (row, _) -> unit * (row % 61 == 0 ? 839.19 : 2.01));
+        Matrix paid = table(1, (row, _) -> due.get(row, 0) + (row % 4 == 0 ? unit * fee : 0));
         return new Scripts(
                 new MemoryConsortium().atLenders("X", due).atPartner("Z", paid).optingIn(), "");
     }

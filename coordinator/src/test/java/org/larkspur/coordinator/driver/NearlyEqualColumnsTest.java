@@ -21,6 +21,7 @@ class NearlyEqualColumnsTest {
             "[values, vectors] = eigen(G); B = min(values)",
             "[U, S, V] = svd(G); B = S[2, 2]",
             "B = G[1, 1] * G[2, 2] - G[1, 2] * G[1, 2]",
+            "B = (G[1, 1] + G[2, 2]) %% G[1, 2]",
             "B = sum(G[1, ] * t(rev(G[, 2])) * matrix('1 -1', 1, 2))",
             "C = cumsum(rbind(G[1, 1] * G[2, 2], -G[1, 2] ^ 2)); B = C[2, 1]"
         };

@@ -18,6 +18,9 @@ final class Contraction {
     /** Whole numbers below this add up exactly, in any order. */
     private static final double LARGEST_EXACT = 0x1p53;
 
+    /** Above this a double may be whole only for lack of digits. */
+    private static final double LARGEST_SURE_INTEGER = 0x1p44;
+
     /** Terms that are up to so many times a result round away less than 1e-9 of it. */
     private static final double HARMLESS_BALANCE = 0x1p20;
 
@@ -115,7 +118,7 @@ final class Contraction {
                 products[at] += rounding.isExact() || isAbsent(first[i]) || isAbsent(block.second()[j]) ? 0 : 1;
                 hasTerms[at] |= value != 0 && !SafeRange.cancels(value, pivots);
                 cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
-                inexact[at] += pivots + (value == Math.rint(value) && Math.abs(value) < 0x1p44 ? 0 : Math.abs(value));
+                inexact[at] += pivots + (isSurelyWhole(value, Math.abs(value)) ? 0 : Math.abs(value));
             };
             if (fromRows.containsKey(b)) {
                 pour(block, fromRows.get(b), sink);
@@ -201,10 +204,14 @@ final class Contraction {
 
     /** The size in whose last place a cell errs beyond what its table's own errors do, or zero. */
     private double sizeOfError(double cell, double terms) {
-        if (cell < LEAST_KEPT * terms && cell >= FEW_DIGITS * terms && cell != Math.rint(cell)) {
+        if (cell < LEAST_KEPT * terms && cell >= FEW_DIGITS * terms && !isSurelyWhole(cell, terms)) {
             return (sumOfSquares ? LEANING_OF_SQUARES : LEANING) * terms;
         }
         return SafeRange.cancels(cell, terms) ? terms : 0;
+    }
+
+    private static boolean isSurelyWhole(double cell, double terms) {
+        return cell == Math.rint(cell) && terms < LARGEST_SURE_INTEGER;
     }
 
     /**
