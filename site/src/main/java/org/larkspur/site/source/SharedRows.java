@@ -16,6 +16,12 @@ public final class SharedRows<P> {
     private static final int MOST_SAMPLED = 1 << 17;
     private static final int FEWEST_SHARED = 10;
 
+    /** However few the values, a borrower's row is that of exactly one other with a chance of at most 1/e. */
+    private static final double BEYOND_ANY_CHANCE = 0.6;
+
+    /** With so many, that share is six standard deviations above the chance. */
+    private static final int ENOUGH_SHARED = 100;
+
     /** A row that more parts have is a common one. */
     private static final int MOST_COPIES = 8;
 
@@ -65,9 +71,9 @@ public final class SharedRows<P> {
                     * (1 + Math.max(repeated.getOrDefault(pair.earlier, 0), repeated.getOrDefault(pair.later, 0)))
                     * fewer
                     / more;
-            if (entry.getValue() >= FEWEST_SHARED
-                    && entry.getValue() > share * fewer
-                    && entry.getValue() > 4 * byChance) {
+            int both = entry.getValue();
+            boolean isBeyondChance = both > 4 * byChance || (both >= ENOUGH_SHARED && both > BEYOND_ANY_CHANCE * fewer);
+            if (both >= FEWEST_SHARED && both > share * fewer && isBeyondChance) {
                 return Optional.of(pair);
             }
         }

@@ -229,6 +229,15 @@ class AppendTest {
     }
 
     @Test
+    void soIsOneOfABookInWhichManyRowsHaveATwin() throws IOException {
+        IntFunction<String> book = rows ->
+                new Random(1).ints(rows, 0, 2000).mapToObj("1,%d"::formatted).collect(Collectors.joining("\n"));
+        try (SiteStore store = open(csv("a,b", 0, 1, book.apply(2000)))) {
+            assertRefused(store, csv("a,b", 0, 1, book.apply(2200)), "many of these rows already");
+        }
+    }
+
+    @Test
     @KnownIssue(value = "I40: an overlap of under a quarter is not seen without keys", symptom = "to raise a throwable")
     void soIsOneThatRepeatsATenthOfTheRows() throws IOException {
         try (SiteStore store = open(csv("a,b", 0, 1000, "1,%d"))) {
