@@ -24,27 +24,30 @@ _renewing = threading.Lock()
 
 
 def login(
-    *, api: str | Sequence[str] | None = None, ca: str | os.PathLike[str] | None = None, issuer: str | None = None
+    *,
+    api: str | Sequence[str] | None = None,
+    ca: str | os.PathLike[str] | None = None,
+    issuer: str | None = None,
+    client_id: str | None = None,
 ) -> None:
     """Prints an address and a code, and returns once you have signed in there. `connect` then needs no token.
 
     `api` and `ca` are as for `connect`. `issuer` names your provider, if the consortium has several.
+    `client_id` names your member's client there, if several members share that provider.
     """
     urls = urls_in(api or os.environ.get("LARKSPUR_API") or [])
     coordinators = Coordinators(urls, trusting(ca or os.environ.get("LARKSPUR_CA")), "none", ANSWER_SECONDS)
-    clients = {each["issuer"]: each["client_id"] for each in coordinators.call("GET", "/sign-in")["providers"]}
+    clients = coordinators.call("GET", "/sign-in")["providers"]
     if not clients:
         raise ValueError("this consortium has no OpenID provider; ask its operator for a token")
-    if issuer is None and len(clients) == 1:
-        (issuer,) = clients
-    if issuer is None or issuer not in clients:
-        raise ValueError(f"issuer must be one of {list(clients)}")
+    issuer = _chosen("issuer", issuer, clients)
+    client_id = _chosen("client_id", client_id, [each for each in clients if each["issuer"] == issuer])
     provider = _granted(_ask(f"{issuer.rstrip('/')}/.well-known/openid-configuration"))
     if "device_authorization_endpoint" not in provider:
         raise errors.Unauthorized(f"{issuer} does not offer the device flow", "Ask its administrator.")
-    device = _granted(_ask(provider["device_authorization_endpoint"], client_id=clients[issuer], scope=SCOPE))
+    device = _granted(_ask(provider["device_authorization_endpoint"], client_id=client_id, scope=SCOPE))
     print(f"Open {device['verification_uri']} and enter the code {device['user_code']}", flush=True)
-    saved = {"api": list(urls), "token_endpoint": provider["token_endpoint"], "client_id": clients[issuer]}
+    saved = {"api": list(urls), "token_endpoint": provider["token_endpoint"], "client_id": client_id}
     _save(saved, _await_consent(saved, device))
 
 
@@ -71,6 +74,16 @@ class SignIn(Bearer):
                 _save(saved, tokens)
                 self.token = tokens["id_token"]
             return "id_token" in tokens
+
+
+def _chosen(key: str, given: str | None, clients: list[dict[str, str]]) -> str:
+    """The given value, which may be left out if all clients have the same."""
+    values = list(dict.fromkeys(each[key] for each in clients))
+    if given is None and len(values) == 1:
+        return values[0]
+    if given is None or given not in values:
+        raise ValueError(f"{key} must be one of {values}")
+    return given
 
 
 def _await_consent(saved: dict[str, Any], device: dict[str, Any]) -> dict[str, Any]:

@@ -35,11 +35,17 @@ def issuer():
 
 
 @pytest.fixture
-def saved(tmp_path, issuer, access, monkeypatch):
+def clients():
+    return ["larkspur"]
+
+
+@pytest.fixture
+def saved(tmp_path, issuer, clients, access, monkeypatch):
     """Starts a consortium that trusts the provider, and gives the file in which a sign-in is kept."""
     config = tmp_path / "coordinator.json"
-    provider = {"issuer": issuer, "client_id": "larkspur", "name_claim": "email", "analysts": ["*@bank.example"]}
-    settings = json.loads(config.read_text()) | {"sign_in": [provider], "operators": ["op@bank.example"]}
+    provider = {"issuer": issuer, "name_claim": "email", "analysts": ["*@bank.example"]}
+    providers = [provider | {"client_id": client} for client in clients]
+    settings = json.loads(config.read_text()) | {"sign_in": providers, "operators": ["op@bank.example"]}
     config.write_text(json.dumps(settings))
     monkeypatch.setenv("LARKSPUR_API", access[1])
     monkeypatch.setenv("LARKSPUR_CA", str(access[3]))
@@ -98,6 +104,19 @@ def test_the_command_and_python_share_a_sign_in_and_renew_it_until_it_ends(saved
     assert "larkspur login" in command("jobs", check=False).stderr
     with pytest.raises(errors.Unauthorized):
         larkspur.connect().run("print(1)")
+
+
+@pytest.mark.parametrize("clients", [["larkspur", "of-another-member"]])
+def test_members_that_share_a_provider_each_name_their_client(saved):
+    assert "--client-id one of [larkspur, of-another-member]" in command("login", check=False).stderr
+    with pytest.raises(ValueError, match="client_id must be one of"):
+        larkspur.login()
+
+    by_python = [sys.executable, "-c", "import larkspur; larkspur.login(client_id='larkspur')"]
+    for program in [*BY_COMMAND, "--client-id", "larkspur"], by_python:
+        saved.unlink(missing_ok=True)
+        sign_in(program, "ada@bank.example", saved.parent)
+        assert larkspur.connect().run("print(1)").job_id in command("jobs").stdout
 
 
 def test_a_sign_in_that_expires_clears_an_open_page_until_the_next(saved, access):

@@ -2,9 +2,11 @@ package org.larkspur.coordinator.api;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.api.IssuedTokens.Grant;
@@ -19,12 +21,20 @@ import org.slf4j.LoggerFactory;
 final class TokenRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(TokenRegistry.class);
 
+    private static final Duration WHILE_IT_IS_COPIED = Duration.ofMillis(250);
+
     private final Path file;
+    private final Runnable pause;
     private Optional<FileStamp> loaded = Optional.empty();
     private Map<String, Grant> analysts = Map.of();
 
     TokenRegistry(Path file) throws IOException {
+        this(file, () -> LockSupport.parkNanos(WHILE_IT_IS_COPIED.toNanos()));
+    }
+
+    TokenRegistry(Path file, Runnable pause) throws IOException {
         this.file = file;
+        this.pause = pause;
         refresh();
     }
 
@@ -53,6 +63,12 @@ final class TokenRegistry {
         Optional<FileStamp> stamp = FileStamp.of(file);
         if (stamp.isEmpty() || !stamp.equals(loaded)) {
             IssuedTokens issued = IssuedTokens.read(file);
+            if (!issued.grants().entrySet().containsAll(analysts.entrySet())) {
+                // A copy empties the file before it writes it, which revokes nobody.
+                pause.run();
+                stamp = FileStamp.of(file);
+                issued = IssuedTokens.read(file);
+            }
             if (!issued.faultyLines().isEmpty()) {
                 LOG.warn("{}", issued.faultsOf(file));
             }
