@@ -18,7 +18,8 @@ def patience(usual_seconds: float) -> float:
 def dump_threads(pid: int, file: Path) -> str:
     """Writes the dump, and returns each distinct stack once. Unlike SIGQUIT's, this dump has the virtual threads."""
     try:
-        command = [str((PROC / str(pid) / "exe").resolve().with_name("jcmd")), str(pid), "Thread.dump_to_file", str(file)]
+        jcmd = (PROC / str(pid) / "exe").resolve().with_name("jcmd")
+        command = [str(jcmd), f"-J-Dsun.tools.attach.attachTimeout={JCMD_SECONDS * 1000}", str(pid), "Thread.dump_to_file", str(file)]
         subprocess.run(command, capture_output=True, timeout=JCMD_SECONDS, check=True)
         threads = file.read_text(errors="replace").split("\n\n")
     except (OSError, subprocess.SubprocessError) as error:

@@ -136,7 +136,8 @@ class LibraryDifferencesTest {
             return true;
         } catch (LarkspurException refused) {
             assertThat(refused)
-                    .hasMessageMatching(".*(segments|latest batches|has lost its edges).*")
+                    .hasMessageMatching(".*(segments|latest batches%s).*"
+                            .formatted(procedure.equals("means") ? "|has lost its edges" : ""))
                     .hasMessageNotContaining("another job's");
             return false;
         }

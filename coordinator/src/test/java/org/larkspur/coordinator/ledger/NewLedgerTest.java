@@ -56,7 +56,9 @@ class NewLedgerTest {
             assertServesNothing(waiting, job);
 
             Path consent = Files.createFile(waiting.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
-            serving(cluster).ada().complete(2, 1);
+            Node leader = serving(cluster);
+            assertThat(leader.stateDir.resolve(LedgerConfig.ACCEPT_LOSS)).doesNotExist();
+            leader.ada().complete(2, 1);
             await().until(() -> Files.notExists(consent));
         }
     }
@@ -114,7 +116,7 @@ class NewLedgerTest {
             startWithoutDisks(cluster, Optional.empty());
             long ofAnEarlierRestore = NewHistory.termBeyond(0);
 
-            Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            consentEverywhere(cluster);
 
             assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
                     .isGreaterThan(ofAnEarlierRestore);
@@ -149,7 +151,7 @@ class NewLedgerTest {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
             startWithoutDisks(cluster, Optional.empty());
-            Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            consentEverywhere(cluster);
             serving(cluster);
 
             cluster.reports = Map.of(OLD, Optional.of(followed(tomorrow)));
@@ -157,6 +159,13 @@ class NewLedgerTest {
 
             assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
                     .isGreaterThan(TimeUnit.MILLISECONDS.toMicros(tomorrow));
+        }
+    }
+
+    /** While no site is heard, whoever leads waits some seconds before it acts on its consent, and may lose the lead. */
+    private static void consentEverywhere(Coordinators cluster) throws IOException {
+        for (Node node : cluster.nodes) {
+            Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
         }
     }
 

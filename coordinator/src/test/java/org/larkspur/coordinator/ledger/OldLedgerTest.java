@@ -54,6 +54,7 @@ class OldLedgerTest {
 
             Path consent = Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
             Node leader = NewLedgerTest.serving(cluster);
+            assertThat(leader.stateDir.resolve(LedgerConfig.ACCEPT_LOSS)).doesNotExist();
             leader.ada().assertDrawn(kept, 1, 1);
             assertThat(leader.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
             await().until(() -> Files.notExists(consent));
@@ -369,16 +370,20 @@ class OldLedgerTest {
             Folders.copy(node.stateDir.getParent(), snapshotOf(node));
         }
         startAll(cluster);
-        Node leader = cluster.leader();
         // So that the newer marks have had more revisions than the old ones will gain.
         List<String> later = IntStream.range(0, 20)
-                .mapToObj(seed -> leader.ada().complete(seed, 1))
+                .mapToObj(seed -> cluster.leader().ada().complete(seed, 1))
                 .toList();
         await().until(() -> cluster.nodes.stream()
                 .allMatch(node -> node.ledger.job(new JobId(later.getLast())).isPresent()));
+        // The leader stops last, or the others could begin a term that its disk lacks.
+        Node leader = cluster.leader();
+        for (Node follower : cluster.others(leader)) {
+            follower.stop();
+        }
         long newerTerm = leader.ledger.replica().info().getCurrentTerm();
+        leader.stop();
         for (Node node : cluster.nodes) {
-            node.stop();
             Folders.copy(node.stateDir.getParent(), folder.resolve("newer-" + node.name));
             Folders.copy(snapshotOf(node), node.stateDir.getParent());
         }
@@ -411,6 +416,7 @@ class OldLedgerTest {
                                         .whyItAwaitsSites()
                                         .orElse("")
                                         .contains("out of date"))
+                                .filter(node -> node.ledger.replica().info().isLeader())
                                 .findAny(),
                         Optional::isPresent)
                 .orElseThrow();
