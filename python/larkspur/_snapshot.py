@@ -44,10 +44,14 @@ class Snapshot:
         self._versions = _versions(self.catalog, self.catalog)
 
     def select(self, dataset: str, where: str | None) -> Selection:
-        """The catalog lacks a dataset that a site withholds. The plan of a script that reads it raises that site's refusal."""
+        """The catalog lacks a dataset that a site withholds. The plan of a script that reads it raises that site's refusal.
+
+        If there is a plan, the dataset has come since the catalog was read.
+        """
         if isinstance(dataset, str) and dataset not in self.catalog:
             with suppress(errors.ScriptError):
                 self._client.explain("print(nrow(read($dataset)))", {"dataset": dataset})
+                raise _came_or_went(dataset)
         return Selection(self.catalog, dataset, where)
 
     def run(
@@ -76,8 +80,10 @@ class Snapshot:
 
     def _require_current(self, datasets: Collection[str]) -> None:
         """Also notices a site that has begun, or ceased, to hold a part of a dataset."""
-        then, now = _versions(self.catalog, datasets), _versions(self._client.datasets(), datasets)
-        if changed := then.items() ^ now.items():
+        current = self._client.datasets()
+        if gone := set(datasets) - current.keys():
+            raise _came_or_went(min(gone))
+        if changed := _versions(self.catalog, datasets).items() ^ _versions(current, datasets).items():
             raise _published(min(site for site, _ in changed))
 
 
@@ -87,3 +93,7 @@ def _versions(catalog: Mapping[str, Dataset], datasets: Collection[str]) -> dict
 
 def _published(site: str) -> errors.VersionUnavailable:
     return errors.VersionUnavailable(f"{site} published new data during this call", "Call it again.")
+
+
+def _came_or_went(dataset: str) -> errors.VersionUnavailable:
+    return errors.VersionUnavailable(f"a site began or ceased to offer '{dataset}' during this call", "Call it again.")

@@ -1,5 +1,7 @@
 """A dataset that one lender withholds is not taken for a misspelt one."""
 
+from itertools import count
+
 import larkspur
 import pandas as pd
 import pytest
@@ -26,6 +28,34 @@ def test_the_lender_is_named_with_the_remedy(cluster):
     assert client.without("tiny").count("loans") == 400
     with pytest.raises(ValueError, match="there is no dataset 'laons'"):
         client.count("laons")
+
+
+def withheld_in(client, readings):
+    """The dataset is missing from these readings of the catalog, counted from 1, and from nothing else."""
+    whole, numbers = client.datasets, count(1)
+    client.datasets = lambda: {} if next(numbers) in readings else whole()
+    return client
+
+
+def test_a_call_starts_again_if_the_dataset_is_admitted_just_after_the_catalog_was_read(cluster):
+    client = withheld_in(larkspur.connect(cluster.folder).without("tiny"), {1})
+    assert client.count("loans") == 400
+
+
+def test_a_dataset_that_keeps_coming_and_going_is_not_called_unknown(cluster):
+    client = withheld_in(larkspur.connect(cluster.folder).without("tiny"), {1, 2, 3})
+    with pytest.raises(errors.VersionUnavailable, match="began or ceased to offer 'loans'"):
+        client.count("loans")
+
+
+def test_a_dataset_that_goes_during_each_try_is_not_called_a_publication(cluster):
+    def refuse(*_, **__):
+        raise errors.PolicyDenied("the policy does not admit the dataset", "Ask its owner.")
+
+    client = withheld_in(larkspur.connect(cluster.folder).without("tiny"), {2, 4, 6})
+    client.run = refuse
+    with pytest.raises(errors.VersionUnavailable, match="began or ceased to offer 'loans'"):
+        client.count("loans")
 
 
 def test_a_publication_names_a_policy_that_cannot_be_read(cluster, tmp_path):
