@@ -10,6 +10,6 @@
 
 **Set aside.** Listing withheld datasets in the catalog would tell every analyst names that a site has chosen not to offer.
 
-**Not covered.** A withheld dataset that only a column names, as in `bureau.score`, is still reported as an unknown column.
+**Not covered.** A withheld dataset that only a column names, as in `bureau.score`, was still reported as an unknown column, until [M22](4250-M22-a-dataset-that-came-or-went-during-a-call.md).
 
 **Tests.** `test_withheld_datasets.py`.

@@ -1,6 +1,6 @@
 """Turns names of datasets and columns, and a cohort filter, into arguments of the library, or into DML that reads them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -64,10 +64,18 @@ class Selection:
     A column is named as `column` if it is in the main dataset, as `dataset.column`, or as a dataset that has one.
     """
 
-    def __init__(self, catalog: Mapping[str, Dataset], dataset: str, where: str | None = None) -> None:
+    def __init__(
+        self,
+        catalog: Mapping[str, Dataset],
+        dataset: str,
+        where: str | None = None,
+        require_unknown: Callable[[str], None] = lambda _: None,
+    ) -> None:
+        """`require_unknown` is given a name that the catalog lacks, and raises if a site has such a dataset all the same."""
         if not isinstance(dataset, str):
             raise TypeError(f"the rows stay at the sites: give a dataset's name, not a {type(dataset).__name__}")
         if dataset not in catalog:
+            require_unknown(dataset)
             raise ValueError(f"there is no dataset '{dataset}'{suggestion(dataset, catalog)}")
         if not isinstance(where, str | None):
             raise TypeError(f"where must be text such as 'age <= 30', not a {type(where).__name__}")
@@ -75,6 +83,7 @@ class Selection:
         self.where = where
         self.datasets_read: set[str] = set()
         self._catalog = catalog
+        self._require_unknown = require_unknown
         self._names: dict[str, str] = {}
         conditions = [] if where is None else self._filter(where).conjuncts()
         site = self._site_term = next((one for one in conditions if one.operator == "site"), None)
@@ -227,7 +236,11 @@ class Selection:
 
     def _find(self, name: str) -> tuple[str, str]:
         dataset, _, column = name.partition(".")
-        if name in self.dataset.columns or (name not in self._catalog and dataset not in self._catalog):
+        if name in self.dataset.columns:
+            holder, column = self.dataset, name
+        elif name not in self._catalog and dataset not in self._catalog:
+            for candidate in dict.fromkeys([dataset, name]):
+                self._require_unknown(candidate)
             holder, column = self.dataset, name
         elif name in self._catalog:
             holder = self._catalog[name]

@@ -44,15 +44,7 @@ class Snapshot:
         self._versions = _versions(self.catalog, self.catalog)
 
     def select(self, dataset: str, where: str | None) -> Selection:
-        """The catalog lacks a dataset that a site withholds. The plan of a script that reads it raises that site's refusal.
-
-        If there is a plan, the dataset has come since the catalog was read.
-        """
-        if isinstance(dataset, str) and dataset not in self.catalog:
-            with suppress(errors.ScriptError):
-                self._client.explain("print(nrow(read($dataset)))", {"dataset": dataset})
-                raise _came_or_went(dataset)
-        return Selection(self.catalog, dataset, where)
+        return Selection(self.catalog, dataset, where, self._require_unknown)
 
     def run(
         self,
@@ -78,10 +70,22 @@ class Snapshot:
             self._require_current(datasets)
         return result
 
+    def _require_unknown(self, dataset: str) -> None:
+        """The catalog lacks a dataset that a site withholds. The plan of a script that reads it raises that site's refusal.
+
+        If there is a plan, the dataset has come since the catalog was read.
+        """
+        with suppress(errors.ScriptError):
+            self._client.explain("print(nrow(read($dataset)))", {"dataset": dataset})
+            raise _came_or_went(dataset)
+
     def _require_current(self, datasets: Collection[str]) -> None:
         """Also notices a site that has begun, or ceased, to hold a part of a dataset."""
         current = self._client.datasets()
         if gone := set(datasets) - current.keys():
+            # Some callers take too few rows for an answer, and it would be one of another version.
+            with suppress(errors.TooFewRows):
+                self._require_unknown(min(gone))
             raise _came_or_went(min(gone))
         if changed := _versions(self.catalog, datasets).items() ^ _versions(current, datasets).items():
             raise _published(min(site for site, _ in changed))

@@ -1,6 +1,7 @@
 """A dataset that one lender withholds is not taken for a misspelt one."""
 
-from itertools import count
+from dataclasses import replace
+from itertools import count, cycle
 
 import larkspur
 import pandas as pd
@@ -17,7 +18,10 @@ LOANS = pd.DataFrame({"income": range(1000, 1420), "term": ["long", "short"] * 2
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     books = {"north": LOANS[:200], "south": LOANS[200:400], "tiny": LOANS[400:]}
-    with cluster_of(tmp_path_factory.mktemp("withheld"), books, LIBRARY) as cluster:
+    folder = tmp_path_factory.mktemp("withheld")
+    (folder / "data" / "north").mkdir(parents=True)
+    pd.DataFrame({"bad": [0, 0, 1, 0] * 50}).to_csv(folder / "data" / "north" / "outcomes.csv", index_label="key")
+    with cluster_of(folder, books, LIBRARY | {"datasets": ["loans"]}) as cluster:
         yield cluster
 
 
@@ -48,14 +52,24 @@ def test_a_dataset_that_keeps_coming_and_going_is_not_called_unknown(cluster):
         client.count("loans")
 
 
-def test_a_dataset_that_goes_during_each_try_is_not_called_a_publication(cluster):
-    def refuse(*_, **__):
-        raise errors.PolicyDenied("the policy does not admit the dataset", "Ask its owner.")
+def test_a_denial_in_the_last_try_is_not_called_a_publication(cluster):
+    client = larkspur.connect(cluster.folder).without("tiny")
+    now = client.datasets()
+    readings = cycle([now | {"outcomes": replace(now["loans"], name="outcomes")}, now])
+    client.datasets = lambda: next(readings)
+    with pytest.raises(errors.PolicyDenied, match="north"):
+        client.count("outcomes")
 
-    client = withheld_in(larkspur.connect(cluster.folder).without("tiny"), {2, 4, 6})
-    client.run = refuse
-    with pytest.raises(errors.VersionUnavailable, match="began or ceased to offer 'loans'"):
-        client.count("loans")
+
+@pytest.mark.parametrize("name", ["outcomes", "outcomes.bad"])
+def test_a_withheld_dataset_is_not_taken_for_a_column(cluster, name):
+    client = larkspur.connect(cluster.folder).without("tiny")
+    with pytest.raises(errors.PolicyDenied, match="north"):
+        client.means("loans", [name])
+    with pytest.raises(errors.PolicyDenied, match="north"):
+        client.count("loans", where=f"{name} == 1")
+    with pytest.raises(ValueError, match=f"'loans' has no column 'my {name}'"):
+        client.count("loans", where=f"`my {name}` == 1")
 
 
 def test_a_publication_names_a_policy_that_cannot_be_read(cluster, tmp_path):
