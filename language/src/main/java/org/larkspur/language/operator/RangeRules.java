@@ -1,9 +1,7 @@
 package org.larkspur.language.operator;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -171,17 +169,27 @@ public final class RangeRules {
             if (ranges.isExact() || !step.input(1).isExact()) {
                 return ranges;
             }
-            RangedMatrix input = step.input(0);
-            RankedRows ranked = new RankedRows(input, new int[] {0}, false);
-            Map<Double, Double> names = new HashMap<>();
-            IntStream.range(0, input.rows())
-                    .filter(ranked::isSettled)
-                    .map(ranked::rowAt)
-                    .forEach(row -> names.put(input.value().get(row, 0), input.name(row)));
-            return ranges.withNames(Arrays.stream(step.result().values())
-                    .map(value -> names.getOrDefault(value, CellNames.NONE))
-                    .toArray());
+            return ranges.withNames(namesAmong(step.input(0), step.result().values()));
         });
+    }
+
+    /** The names of the column's cells that have these values at a settled rank. A map of the column would take ten times its memory. */
+    private static double[] namesAmong(RangedMatrix column, double[] values) {
+        RankedRows ranked = new RankedRows(column, new int[] {0}, false);
+        double[] wanted = values.clone();
+        Arrays.sort(wanted);
+        double[] names = new double[wanted.length];
+        Arrays.fill(names, CellNames.NONE);
+        for (int rank = 0; rank < column.rows(); rank++) {
+            int row = ranked.rowAt(rank);
+            int at = Arrays.binarySearch(wanted, column.value().get(row, 0));
+            if (at >= 0 && ranked.isSettled(rank)) {
+                names[at] = column.name(row);
+            }
+        }
+        return Arrays.stream(values)
+                .map(value -> names[Arrays.binarySearch(wanted, value)])
+                .toArray();
     }
 
     /** @param operator the function with all its parameters */
