@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.PartRules;
@@ -32,7 +33,37 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
                         part.with(historyAfter(served.get(), last.orElseThrow(), directory.table(part.table()), next)));
             }
         }
-        return new Publication(next.version(), List.copyOf(parts));
+        Publication recorded = new Publication(next.version(), List.copyOf(parts));
+        if (last.isPresent() && settings.needsApprovals().getAsBoolean()) {
+            requireRowsForColumns(recorded, last.get());
+        }
+        return recorded;
+    }
+
+    /** Further columns, in any dataset with the same keys, raise the number of new rows that an earlier change needs. */
+    private void requireRowsForColumns(Publication next, Publication last) throws ImportException {
+        for (Part part : next.parts()) {
+            if (hasTooFewNewRows(part, next)
+                    && last.part(part.dataset())
+                            .filter(served -> !hasTooFewNewRows(served, last))
+                            .isPresent()) {
+                throw new ImportException(
+                        "TOO_FEW_ROWS: dataset '%1$s' last had only %2$d new rows, too few for the columns that its borrowers would now have, so every job on it would be denied. Publish this together with, or after, a batch of at least %3$d new rows of '%1$s'"
+                                .formatted(
+                                        part.dataset(),
+                                        latestNewRows(part).orElseThrow(),
+                                        leastBatch(directory.table(part.table()), next)));
+            }
+        }
+    }
+
+    private boolean hasTooFewNewRows(Part part, Publication version) {
+        return latestNewRows(part).orElse(Long.MAX_VALUE) < leastBatch(directory.table(part.table()), version);
+    }
+
+    private OptionalLong latestNewRows(Part part) {
+        return RowHistory.parse(part.history())
+                .latestNewRows(directory.table(part.table()).rows());
     }
 
     /**
@@ -102,9 +133,8 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
             return history.orElseThrow();
         }
         boolean isAppend = history.filter(own -> own.batches().size() > 1).isPresent();
-        long newRows = isAppend
-                ? after.rows() - before.rows()
-                : history.map(own -> own.witnesses().size()).orElse(0);
+        long newRows =
+                history.map(own -> own.latestNewRows(after.rows()).orElse(0)).orElse(0L);
         if (newRows < least) {
             throw new ImportException(
                     "TOO_FEW_ROWS: dataset '%s' %s %d new rows, and answers before and after could be subtracted to show %s. Hold the change back until it brings at least %d new rows, and have any partner hold back the same keys"

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -23,6 +24,14 @@ public record RowHistory(List<Long> batches, List<Long> witnesses) {
     /** Whether the row is new since the last version that did more than add at the end. */
     public boolean hidesChanges(long row) {
         return (batches.size() > 1 && row >= batches.get(1)) || Collections.binarySearch(witnesses, row) >= 0;
+    }
+
+    /** How many of the table's rows were new when its rows last changed. Empty if no change is recorded. */
+    OptionalLong latestNewRows(long rows) {
+        if (batches.size() > 1) {
+            return OptionalLong.of(rows - batches.getLast());
+        }
+        return witnesses.isEmpty() ? OptionalLong.empty() : OptionalLong.of(witnesses.size());
     }
 
     RowHistory withBatchesFrom(Collection<Long> rows) {
