@@ -19,5 +19,16 @@ The log therefore still says to stop all coordinators first.
 Emptying the third ends that, and the log and the manual now say so. Once, after such a run, all three newer disks waited too, as above. The fix is kept, since the earlier bug set jobs aside in silence.
 Letting a refused leader give way to two peers that resist it was not tried. `twoNewerDisksServeBesideAnOldOneThatWasRefused` is marked as expected to fail.
 
+**Why it stays open.** A second reading looked for a small change that plainly cannot let an old ledger win, and found none.
+
+| Change | Why not |
+|---|---|
+| Two that resist a peer leave its log out of `possiblyPromised` | They wait for that log because their own disks may be the old ones, and it may hold the only copy of a job. Two old disks beside a current one would then elect each other |
+| Leave out only a peer that says that the sites refused it | A refusal proves only that this ledger is not the latest, and not that the other two are later. A peer's report does not carry it either |
+| A refused leader gives way to two that resist it | The same: all three may be old, and the two older. It would set aside the best copy that is left |
+| Keep a mark although a peer has seen a later revision | That revision is how a restored machine is recognised. Revisions of the refused run and of the real one cannot be told apart |
+
+A sound fix compares each log with the sites' reports before an election, or names the history in each mark and report. Both change the protocol between coordinators. The outage loses nothing, and the log names its remedy.
+
 **Test.** `OldLedgerTest.newerDisksThatComeBackOneAtATimeKeepTheirLedger`.
 The same steps kept every job on real processes, once.

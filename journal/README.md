@@ -944,6 +944,9 @@ One entry for each bug, under its id.
 | [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
 | [3901](3901-T35-the-blame-for-a-full-heap-was-not-saved.md) | T35: The blame for a full heap was not saved |
+| [4250](4250-M22-a-dataset-that-came-or-went-during-a-call.md) | M22: A dataset that came or went during a call was called unknown |
+| [4251](4251-T51-a-median-filled-the-heap.md) | T51: The range of a median filled the heap |
+| [4252](4252-M23-further-columns-denied-every-job.md) | M23: Further columns after an append denied every job |
 | [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) | M11: `doctor` passed checks that it had not made |
 | [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |
