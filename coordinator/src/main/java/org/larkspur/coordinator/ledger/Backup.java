@@ -23,6 +23,9 @@ import org.larkspur.protocol.disk.PrivateFolder;
 
 /** Copies a ledger to a folder while its coordinator runs, and back while it does not. The folder holds a database and its files. */
 public final class Backup {
+    /** Of the answer to {@link PeerCall#PROMISED} from a coordinator whose ledger the sites have refused. */
+    static final int BYTES_OF_A_REFUSAL = 1;
+
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
     private static final int MOST_LOOKS = 150;
 
@@ -141,6 +144,9 @@ public final class Backup {
      * runs, and knows that its mark is neither lost nor old, counts towards that majority.
      */
     private static TermIndex lastPromised(LedgerConfig config) throws IOException {
+        if (SiteWitnesses.haveRefused(config.stateDir())) {
+            throw refusedAt(config.name());
+        }
         List<Position> marks = config.isAlone() ? markOf(config).stream().toList() : askForPromises(config);
         if (2 * marks.size() <= config.members().size()) {
             throw new MayBeBehind(
@@ -149,7 +155,12 @@ public final class Backup {
         return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
     }
 
-    private static List<Position> askForPromises(LedgerConfig config) {
+    private static MayBeBehind refusedAt(String coordinator) {
+        return new MayBeBehind(
+                "the sites have seen a later ledger than that of %s, whose log says what to do".formatted(coordinator));
+    }
+
+    private static List<Position> askForPromises(LedgerConfig config) throws MayBeBehind {
         Map<String, InetSocketAddress> members = new HashMap<>(config.peers());
         members.put(
                 config.name(),
@@ -159,17 +170,23 @@ public final class Backup {
                                 config.address().getPort())
                         : config.address());
         List<Position> promises = new ArrayList<>();
+        List<String> refused = new ArrayList<>();
         members.forEach((name, address) -> {
             try (PeerClient client =
                     new PeerClient(name, address, config.credentials().sslContext(), new ProtocolVersion())) {
                 byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
-                if (answer.length > 0) {
+                if (answer.length == BYTES_OF_A_REFUSAL) {
+                    refused.add(name);
+                } else if (answer.length > 0) {
                     promises.add(Position.read(ByteBuffer.wrap(answer)));
                 }
             } catch (IOException _) {
                 // The others may be enough.
             }
         });
+        if (!refused.isEmpty()) {
+            throw refusedAt(refused.getFirst());
+        }
         return promises;
     }
 

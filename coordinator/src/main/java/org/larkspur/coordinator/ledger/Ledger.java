@@ -52,6 +52,7 @@ public final class Ledger implements Closeable {
         this.config = config;
         witnesses = new SiteWitnesses(config.stateDir());
         replica = new Replica(config);
+        replica.rpc().warnBackupsWhile(() -> SiteWitnesses.haveRefused(config.stateDir()));
         newHistory = new NewHistory(replica);
     }
 

@@ -63,6 +63,7 @@ final class PeerRpc implements RaftServerRpc {
     private final BooleanSupplier silent;
     private volatile LongPredicate isReplacedBy = _ -> true;
     private volatile long resistedTerm;
+    private volatile BooleanSupplier isRefused = () -> false;
 
     /** @param silent while it holds, every call to a peer fails, as if the links were cut */
     PeerRpc(
@@ -92,6 +93,10 @@ final class PeerRpc implements RaftServerRpc {
     /** @param replaces takes the term of a leader that holds another history */
     void giveWayOnlyIf(LongPredicate replaces) {
         isReplacedBy = replaces;
+    }
+
+    void warnBackupsWhile(BooleanSupplier refusedBySites) {
+        isRefused = refusedBySites;
     }
 
     Scrubber scrubber() {
@@ -178,12 +183,7 @@ final class PeerRpc implements RaftServerRpc {
                 inTurn(() -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request))
                         .toByteArray());
             case RETENTION -> peerRetentions.answer();
-            case PROMISED ->
-                recoveryGuard
-                        .promised()
-                        .map(position -> position.writeTo(ByteBuffer.allocate(Position.BYTES))
-                                .array())
-                        .orElse(new byte[0]);
+            case PROMISED -> promised();
         };
         if (call != PeerCall.KEEP_ALIVE) {
             recoveryGuard.advanceMark();
@@ -292,6 +292,17 @@ final class PeerRpc implements RaftServerRpc {
             }
             throw new IOException("this coordinator holds another history");
         }
+    }
+
+    private byte[] promised() {
+        if (isRefused.getAsBoolean()) {
+            return new byte[Backup.BYTES_OF_A_REFUSAL];
+        }
+        return recoveryGuard
+                .promised()
+                .map(position ->
+                        position.writeTo(ByteBuffer.allocate(Position.BYTES)).array())
+                .orElse(new byte[0]);
     }
 
     /** Terms never fall along a log. */

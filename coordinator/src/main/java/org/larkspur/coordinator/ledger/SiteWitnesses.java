@@ -20,6 +20,9 @@ final class SiteWitnesses {
     /** For the sites that are running to connect. */
     private static final Duration DIALLING = Duration.ofSeconds(6);
 
+    /** An empty file in the state folder, from a refusal until a leader serves. It tells a backup, which is another process. */
+    private static final String REFUSAL = "refused-by-sites";
+
     enum State {
         OPEN,
         AWAITING_SITES,
@@ -27,6 +30,7 @@ final class SiteWitnesses {
     }
 
     private final Path consent;
+    private final Path refused;
     private boolean consentedAtStart;
     private OptionalLong dialledSince = OptionalLong.empty();
     private volatile State state = State.OPEN;
@@ -36,6 +40,12 @@ final class SiteWitnesses {
     SiteWitnesses(Path stateDir) {
         consent = stateDir.resolve(LedgerConfig.ACCEPT_LOSS);
         consentedAtStart = Files.exists(consent);
+        refused = stateDir.resolve(REFUSAL);
+    }
+
+    /** Whether the sites have told of a later ledger than the one in this folder, and no leader has served since. */
+    static boolean haveRefused(Path stateDir) {
+        return Files.exists(stateDir.resolve(REFUSAL));
     }
 
     State state() {
@@ -128,6 +138,7 @@ final class SiteWitnesses {
     void open() throws IOException {
         consentedAtStart = false;
         Files.deleteIfExists(consent);
+        Files.deleteIfExists(refused);
         state = State.OPEN;
     }
 
@@ -140,9 +151,18 @@ final class SiteWitnesses {
     }
 
     private IOException refusal(State next, String why, String advice) {
+        IOException refusal = new IOException(why + ". " + advice);
+        try {
+            if (next == State.REFUSED && Files.notExists(refused)) {
+                Files.createFile(refused);
+            }
+        } catch (IOException unwritten) {
+            // The advice matters more, and the next look at the sites' reports tries again.
+            refusal.addSuppressed(unwritten);
+        }
         reason = why;
         state = next;
-        return new IOException(why + ". " + advice);
+        return refusal;
     }
 
     private static List<String> saying(Map<SiteId, Optional<SiteReport>> reports, Predicate<SiteReport> what) {

@@ -60,6 +60,33 @@ class OldLedgerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aBackupOfALedgerThatTheSitesRefusedIsNotCalledWhole(int count) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, count)) {
+            cluster.leader().ada().complete(1, 1);
+            completeAJobAndPutBack(cluster);
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+            Node elected = startUntilRefused(cluster);
+            Path backup = folder.resolve("backup");
+
+            for (Node node : cluster.nodes) {
+                assertThatThrownBy(() -> Backup.take(node.config, backup, true))
+                        .isInstanceOf(Backup.MayBeBehind.class)
+                        .hasMessageContaining("have seen a later ledger");
+            }
+            assertThat(backup).doesNotExist();
+            Backup.take(elected.config, folder.resolve("as-it-is"), false);
+
+            for (Node node : cluster.nodes) {
+                Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            }
+            Node leader = NewLedgerTest.serving(cluster);
+            await().until(() -> cluster.nodes.stream().noneMatch(node -> SiteWitnesses.haveRefused(node.stateDir)));
+            assertThat(Backup.take(leader.config, backup, true).jobs()).isOne();
+        }
+    }
+
     @Test
     void consentAfterTheElectionOutranksTheLedgerThatWasGivenUpAndCountsOnce() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
