@@ -949,6 +949,8 @@ One entry for each bug, under its id.
 | [4250](4250-M22-a-dataset-that-came-or-went-during-a-call.md) | M22: A dataset that came or went during a call was called unknown |
 | [4251](4251-T51-a-median-filled-the-heap.md) | T51: The range of a median filled the heap |
 | [4252](4252-M23-further-columns-denied-every-job.md) | M23: Further columns after an append denied every job |
+| [4253](4253-G41-a-backup-of-a-refused-ledger-exited-0.md) | G41: `backup` exited 0 on a ledger that the sites had refused |
+| [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) | M24: `doctor` passed at the followers of a leader that served nothing |
 | [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) | M11: `doctor` passed checks that it had not made |
 | [3903](3903-M12-a-retention-ended-up-to-a-minute-early.md) | M12: A retention ended up to a minute early |
 | [3904](3904-T36-a-job-that-waited-under-a-new-leader-lost-its-version.md) | T36: A job that waited under a new leader lost its version |

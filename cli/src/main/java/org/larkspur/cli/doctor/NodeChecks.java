@@ -1,5 +1,6 @@
 package org.larkspur.cli.doctor;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -125,13 +126,38 @@ final class NodeChecks {
             } else {
                 findings.add(keys.covers(peer.api().getHost()));
                 ProtocolChecks.at(peer.api(), config.ca()).ifPresent(findings::add);
-                findings.add(ProtocolChecks.healthOf(peer.api(), config.ca())
-                        .map(health -> ofRole(health.path("role").asText()))
-                        .orElseGet(() ->
-                                ofSilent("coordinator", peer.api(), List.of(config.markDir(), config.stateDir()))));
+                Optional<JsonNode> health = ProtocolChecks.healthOf(peer.api(), config.ca());
+                findings.add(
+                        health.isPresent()
+                                ? ofService(health.get(), config)
+                                : ofSilent("coordinator", peer.api(), List.of(config.markDir(), config.stateDir())));
             }
         }
         return findings;
+    }
+
+    /** Only a leader hears that the sites refuse the ledger, so a follower's own word is not enough. */
+    private static Finding ofService(JsonNode health, CoordinatorConfig config) throws InterruptedException {
+        String role = health.path("role").asText();
+        for (CoordinatorConfig.Peer peer : config.coordinators()) {
+            if (role.equals("follower")
+                    && peer.name().equals(health.path("leader").asText())) {
+                return ofFollower(
+                        peer.name(),
+                        ProtocolChecks.healthOf(peer.api(), config.ca())
+                                .map(own -> own.path("role").asText()));
+            }
+        }
+        return ofRole(role);
+    }
+
+    /** @param leadersRole empty if the leader's API does not answer from here */
+    static Finding ofFollower(String leader, Optional<String> leadersRole) {
+        return leadersRole.equals(Optional.of("catching_up"))
+                ? Finding.failed(
+                        "service",
+                        "follower of %s, which serves no job; its output says what it waits for".formatted(leader))
+                : ofRole("follower");
     }
 
     static Finding ofRole(String role) {

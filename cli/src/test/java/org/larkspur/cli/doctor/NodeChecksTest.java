@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,14 @@ class NodeChecksTest {
     @CsvSource({"leader, OK", "follower, OK", "catching_up, FAILED", "stopped, FAILED"})
     void aCoordinatorThatServesNoJobFails(String role, Finding.Verdict verdict) {
         assertThat(NodeChecks.ofRole(role).verdict()).isEqualTo(verdict);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"leader, OK", ", OK", "catching_up, FAILED"})
+    void aFollowerFailsIfItsLeaderServesNoJob(String leadersRole, Verdict verdict) {
+        assertThat(NodeChecks.ofFollower("hub-2", Optional.ofNullable(leadersRole))
+                        .verdict())
+                .isEqualTo(verdict);
     }
 
     @ParameterizedTest
