@@ -25,8 +25,8 @@ public final class Pivots {
     /** A small sample's range is some three deviations, so this stays well within what is tolerable. */
     private static final double SUITABLE_RANGES = 2.5;
 
-    /** Terms of one sign lose nothing when they are summed as they are, so a move may cost them only so much. */
-    private static final double LEAST_KEPT_OF_ONE_SIGN = 0x1p-8;
+    /** A move multiplies the rounding of terms of one sign, and the margin of the accuracy check covers only so much. */
+    private static final double LEAST_KEPT_OF_ONE_SIGN = 0x1p-3;
 
     private Pivots() {}
 

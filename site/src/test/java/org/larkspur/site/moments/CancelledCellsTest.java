@@ -40,8 +40,19 @@ class CancelledCellsTest {
         }
     }
 
+    /** About the large loans' pivot, the small ones' equal terms would round one way, by sixty times the cell's last places. */
+    @ParameterizedTest
+    @ValueSource(doubles = {744.86, 392.91, 420.28})
+    void aFewLargeLoansAtTheStartCostTheOthersNoDigits(double large) {
+        Matrix book = MomentSite.columns(12_000, row -> row < 200 ? large : 0.41);
+        try (MomentSite site = new MomentSite(folder, book)) {
+            double exact = 200 * large * large + 11_800 * 0.41 * 0.41;
+            assertThat(site.table(site.gram()).cells().get(0, 0)).isCloseTo(exact, within(40 * Math.ulp(exact)));
+        }
+    }
+
     @Test
-    void soDoesOneThatIsAppended() {
+    void aSmallGroupThatIsAppendedKeepsItsDigits() {
         Matrix book = sortedBook(ROWS / 2, 0);
         try (MomentSite site = new MomentSite(folder, MomentSite.firstRows(book, ROWS / 2))) {
             site.table(site.gram());
