@@ -16,6 +16,9 @@ Asking for a tenth withheld the median of a flag that is true in 90% of rows, in
 
 **What remains.** That attempt also got 0.007 for 0.66 from a bin of 23%, and 0.11 for 3.3 where the index was not small. A lower bar would refuse stable amounts that heap. The first has a marked test.
 
+A later test of the clients met the opposite fault. With 25 to 45% of a large bin on one side of its mode, each cohort's fold decides alone, and `psi` takes a disagreement for a shift: 8 of 30 calls on alike cohorts were refused. That has no marked test, since it comes and goes with the folds.
+Both want two samples with a gap between them, so that one cohort is surely near its mode and the other surely not. That was not tried.
+
 **Set aside.** Dropping the mode in the partition itself. The guards of sums read it to merge bins before a site would refuse them.
 
 **Cost.** A quantile that was right by luck can now be withheld too. One more round trip where a large bin has a mode.

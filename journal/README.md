@@ -971,3 +971,6 @@ One entry for each bug, under its id.
 | [3704](3704-E12-cells-whose-roundings-lean.md) | E12: cells of X'X whose roundings lean one way |
 | [4003](4003-C41-a-withheld-figure-is-shown-as-zero.md) | C41: A withheld figure is shown as 0 |
 | [3705](3705-E13-E14-two-needless-refusals.md) | E13, E14: two needless refusals, and a slow fill |
+| [4200](4200-C42-a-mode-at-a-higher-threshold.md) | C42: A mode at a higher threshold, and in a tail |
+| [4201](4201-C43-C44-bins-that-serve-the-call-badly.md) | C43, C44: Bins that serve the call badly |
+| [4202](4202-C45-hints-that-the-policy-denies.md) | C45: Hints that the policy denies |

@@ -18,6 +18,8 @@ REMEDIES = {
 FEWER_PARTS = "use fewer folds, cut `where` by fewer columns, or leave out the lender that has those rows"
 KEEP_APART = f"To keep them apart, {FEWER_PARTS}."
 TYPED_FILL = "Give impute=<a number> only at sites that admit any script."
+IF_DERIVED = "At sites that admit only the library, the owners must first list such an expression under `derived`."
+IF_SEGMENT = "At sites that admit only the library, `where` can test only the columns that the owners list under `segments`."
 UNSTABLE = (
     "Some columns may depend on others, or a level may have only one class of the label. "
     "Leave one out of `columns`, raise `min_frequency`, add a penalty, or loosen `tolerance`."
@@ -53,11 +55,11 @@ def error(
                 "Pool more levels with min_frequency, or leave out the text columns.",
             )
         case "the score", "has missing values":
-            return ScriptError("some rows have no score", "Leave them out with notna(...) in `where`.")
+            return ScriptError("some rows have no score", f"Leave them out with notna(...) in `where`. {IF_SEGMENT}")
         case "the score", "picks out a few rows":
             return TooFewRows("a part of the prediction picks out only a few rows at some lender", "Widen the cohorts.")
         case "the score", "is lost to infinite values":
-            remedy = 'Leave them out, as with "notna(ratio / 1)" in `where`.'
+            remedy = f'Leave them out, as with "notna(ratio / 1)" in `where`. {IF_SEGMENT}'
             return ScriptError("some rows have infinite values that leave them no score", remedy)
     if subject not in variables:
         return None
@@ -73,7 +75,7 @@ def error(
         test = label.name if len(set(label.term.columns())) == 1 else "<its test>"
         return ScriptError(
             f"the label '{label.name}' is not known in every row, since {column} has missing values",
-            f'Add "notna({column})" to `where`, or leave out the lender that lacks them. '
+            f'Add "notna({column})" to `where`, or leave out the lender that lacks them. {IF_SEGMENT} '
             f"To count a gap as failing the test, write 'notna({column}) and ({test})' in that test's place.",
         )
     of_role = _of_role(ROLES[subject], variables[subject], problem, where) if subject in ROLES else None
@@ -121,14 +123,14 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
     elif problem == "has numbers beyond the last edge":
         _arguments.warn(
             f"many values of '{variable.name}' are beyond 1e15 in size, where bins are not divided. "
-            f'Scale it, as in "({variable.expression}) / 1e9".'
+            f'Scale it, as in "({variable.expression}) / 1e9". {IF_DERIVED}'
         )
     elif problem == "is not clipped":
         _arguments.warn(
             f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "
             "there, or an earlier column orders the rows nearly alike. "
             "Raise winsorize, widen `where`, or give limits of your own, as in "
-            f'"min(max({variable.expression}, <low>), <high>)".'
+            f'"min(max({variable.expression}, <low>), <high>)". {IF_DERIVED}'
         )
 
 
@@ -148,9 +150,9 @@ def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> 
     name, expression = variable.name, variable.expression
     match problem:
         case "has missing values":
-            return ScriptError(f"{role}'{name}' {problem}", variable.hint_to_filter)
+            return ScriptError(f"{role}'{name}' {problem}", f"{variable.hint_to_filter} {IF_SEGMENT}")
         case "has infinite values":
-            return ScriptError(f"{role}'{name}' {problem}", f'Add "notna(({expression}) / 1)" to `where`.')
+            return ScriptError(f"{role}'{name}' {problem}", f'Add "notna(({expression}) / 1)" to `where`. {IF_SEGMENT}')
         case "has negative values":
             return ScriptError(f"{role}'{name}' {problem}")
         case "is 0 in every row":
@@ -162,7 +164,7 @@ def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> 
         case "does not have two classes":
             return ScriptError(
                 f"the labels must be {' or '.join(map(repr, variable.classes))}, with some of each, in '{name}'",
-                f"If it is coded otherwise, give a condition as the label, such as '{expression} == 2'.",
+                f"If it is coded otherwise, give a condition as the label, such as '{expression} == 2'. {IF_DERIVED}",
             )
         case "has a few non-events" | "has a few events":
             scarce, cohort = variable.classes[problem == "has a few events"], f" where {where}" if where else ""
@@ -179,24 +181,25 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has missing values":
             return ScriptError(f"'{name}' {problem}", 'Give impute="auto", or filter them out.')
         case "has missing values, and no fill":
-            return ScriptError(unfilled(variable), f"{variable.hint_to_filter} Or fit with impute=\"fixed\". {TYPED_FILL}")
+            remedy = f'{variable.hint_to_filter} {IF_SEGMENT} Or fit with impute="fixed". {TYPED_FILL}'
+            return ScriptError(unfilled(variable), remedy)
         case "has infinite values":
             return ScriptError(
                 f"'{name}' {problem}",
-                f'To count them as missing, give "({expression}) / 1" in its place. '
+                f'To count them as missing, give "({expression}) / 1" in its place. {IF_DERIVED} '
                 'Or give encoding="woe" or "onehot", which put them in the outermost bins.',
             )
         case "picks out a few rows":
             return TooFewRows(
                 f"a part of the expression '{name}' picks out only a few rows at some lender",
                 "A condition that multiplies, and fillna of a derived value, need 50 rows or none on either side. "
-                'Widen that condition, leave the gaps to `impute`, or bound the argument, as in "log(max(x, 1))".',
+                f'Widen that condition, leave the gaps to `impute`, or bound the argument, as in "log(max(x, 1))". {IF_DERIVED}',
             )
         case "has a few gaps that cannot be filled":
             return TooFewRows(
                 f"'{name}' is missing or infinite in only a few rows at some lender, which a fill would pick out",
-                'Fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". '
-                'Or give encoding="woe" or "onehot", which put those rows in a bin with others.',
+                'Give encoding="woe" or "onehot", which put those rows in a bin with others. '
+                f'Or fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". {IF_DERIVED}',
             )
         case "has a few gaps that take another fill":
             asked, fixed = (edge_text(float(f"{float(fill):.9g}"), variable.kind) for fill in detail.split())
@@ -235,9 +238,9 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
                 "Bin the stored column in place of its logarithm, root or square. Turn a ratio upside down.",
             )
         case "is too small":
-            remedy = f'Scale it, as in "({expression}) / {float(detail):.0e}".'
+            remedy = f'Scale it, as in "({expression}) / {float(detail):.0e}". {IF_DERIVED}'
             return NumericallyUnstable(f"the values of '{name}' are too small to be squared", remedy)
         case "varies in its last digits":
-            remedy = f'Leave it out of `columns`, or centre it, as in "({expression}) - {float(detail):.15g}".'
+            remedy = f'Leave it out of `columns`, or centre it, as in "({expression}) - {float(detail):.15g}". {IF_DERIVED}'
             return NumericallyUnstable(f"the values of '{name}' differ only in their last digits", remedy)
     return ScriptError(f"'{name}' {problem}")

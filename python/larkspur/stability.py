@@ -8,6 +8,7 @@ import numpy as np
 from . import _arguments, errors
 from ._bins import ONLY_MISSING, Bin, Bins, bin_arguments, listed_cells, warn_if_moved
 from ._comparison import Cohort, hidden_shift, shift_within_cells, terms
+from ._faults import IF_DERIVED
 from ._labels import Matrix
 from ._library import Call, unpacked, unstacked
 from ._selection import Selection, Variable
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
 NO_SHIFT = 0.1
 """An index under this is usually read as no shift."""
 
-REMEDY = "Widen the cohorts, or number a few classes of your own in an expression, as in '(x > 100) + (x > 1000)'."
+REMEDY = f"Widen the cohorts, or number a few classes of your own in an expression, as in '(x > 100) + (x > 1000)'. {IF_DERIVED}"
 
 
 @dataclass(frozen=True, repr=False)

@@ -70,6 +70,13 @@ def test_a_rare_value_beside_a_common_one_hides_nothing(client):
     assert client.psi("loans", "months", expected='term == "long"', actual='term == "short"').psi < 0.01
 
 
+def test_a_hint_says_what_the_policy_must_declare_for_it(client):
+    with pytest.raises(errors.ScriptError, match="== 2'.*`derived`"):
+        larkspur.LogisticRegression(client=client).fit("loans", "months", ["rate"])
+    with pytest.raises(errors.PolicyDenied, match="name the job's sites"):
+        client.count("loans", where='site("north")')
+
+
 @known_issue("C33: psi misses a shift within a bin of under a quarter of the rows", symptom="no shift was reported")
 def test_a_shift_within_a_smaller_bin_is_not_reported_as_none(client):
     with suppress(errors.TooFewRows):

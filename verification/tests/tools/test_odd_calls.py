@@ -81,7 +81,7 @@ def test_no_part_of_a_filter_is_taken_for_a_comment(client):
 def test_the_filter_that_a_hint_suggests_works_for_any_name(client, given, name):
     with pytest.raises(errors.ScriptError, match="has missing values") as raised:
         Ridge(client=client).fit("loans", given, ["x"])
-    where = raised.value.hint.removeprefix('Add "').removesuffix('" to `where`.')
+    where = raised.value.hint.removeprefix('Add "').partition('" to `where`.')[0]
     found = client.means("loans", [given], where=where)
     assert found[given].item() == pytest.approx(LOANS[name].mean(), rel=1e-9)
 

@@ -109,7 +109,7 @@ public enum Refusal implements Answer {
     UNDECLARED_COHORT(
             ErrorCode.POLICY_DENIED,
             "a condition in 'where', or the folds, cut the rows in a way that the site's policy does not declare",
-            "Keep to the site's segments, and to at most 10 folds. Or ask its owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
+            "Keep to the site's segments, and to at most 10 folds. In place of site(...), name the job's sites: --sites, or 'only' in Python. Or ask its owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
     SMALL_SEGMENT(
             ErrorCode.POLICY_DENIED,
             "the site's declared segments and this job's folds, taken together, cut its rows into parts of which one is too small, even if this job leaves it out",
