@@ -20,4 +20,5 @@ A follower is never told of the refusal, so one such answer is enough. `--as-it-
 
 **Not covered.** Until a site has told of the later ledger, nothing shows that this one is old or empty, and its backup exits 0. So does a follower's while the only coordinator that heard the refusal is down.
 
-**Tests.** `OldLedgerTest.aBackupOfALedgerThatTheSitesRefusedIsNotCalledWhole`, with one coordinator and with three. The finder's script passes on real processes in its three forms, and its control still backs up and restores.
+**Tests.** `OldLedgerTest.aBackupOfALedgerThatTheSitesRefusedIsNotCalledWhole`, with one coordinator and with three. Without the fix that backup is refused too, by luck and for a wrong reason. `aSiteThatWasDownSinceTheSnapshotDoesNotSpeakForTheOthers` has the case in which it was written.
+The finder's script passes on real processes in its three forms, and its control still backs up and restores.

@@ -199,7 +199,9 @@ class OldLedgerTest {
             cluster.reports = Map.of(NORTH, north, SOUTH, south);
             assertThatThrownBy(() -> cluster.lastTerm.commit(new Command.Confirm(), Map.of()))
                     .isInstanceOf(NotLeading.class);
-            refused(cluster);
+            Node refusing = refused(cluster);
+            assertThatThrownBy(() -> Backup.take(refusing.config, folder.resolve("backup"), true))
+                    .isInstanceOf(Backup.MayBeBehind.class);
             for (Node node : cluster.nodes) {
                 node.stop();
             }
