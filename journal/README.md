@@ -942,6 +942,15 @@ One entry for each bug, under its id.
 | [2829](2829-the-last-checks.md) | The last checks |
 | [2830](2830-T60-a-consent-was-spent-before-the-start-it-was-meant-for.md) | T60: A consent was spent before the start that it was meant for |
 | [2831](2831-the-recorder-of-syncs-met-other-events.md) | The recorder of syncs met other events |
+| [2832](2832-E12-a-moved-pivot-multiplied-leaning-errors.md) | E12: A moved pivot multiplied errors that lean one way |
+| [2833](2833-E31-a-large-result-passed-for-whole.md) | E31: A large result passed for a count |
+| [2834](2834-E32-a-remainder-that-cancels.md) | E32: A remainder that cancels was returned |
+| [2835](2835-I41-twins-hid-a-cumulative-export.md) | I41: Twins hid a cumulative export |
+| [2836](2836-M30-members-that-share-a-provider.md) | M30: Members that share a provider could not sign in |
+| [2837](2837-M31-copying-the-tokens-refused-valid-ones.md) | M31: Copying the tokens refused valid ones |
+| [2838](2838-M32-two-statements-on-sign-in.md) | M32: Two statements on sign-in were not kept |
+| [2839](2839-a-second-reading-of-the-latest-tests.md) | A second reading of the latest tests |
+| [2840](2840-E15-residuals-across-a-partner-are-refused.md) | E15: The residuals of a regression across a partner can be refused |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
 | [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |

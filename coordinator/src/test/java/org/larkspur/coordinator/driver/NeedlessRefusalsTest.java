@@ -30,6 +30,24 @@ class NeedlessRefusalsTest {
     }
 
     @Test
+    @KnownIssue(
+            value = "E15: a partner must confirm a kink that the script lacks",
+            symptom = "not to raise a throwable")
+    void theResidualsOfARegressionAcrossAPartnerAreSummed() {
+        Scripts scores = new Scripts(
+                new MemoryConsortium()
+                        .atLenders(
+                                "X",
+                                table(2, (_, col) -> col == 0 ? Math.rint(690 + 50 * random.nextGaussian()) : amount()))
+                        .atPartner("Z", table(1, (_, _) -> amount()))
+                        .optingIn(),
+                "L = read('X'); X = cbind(L[, 1], read('Z')); y = L[, 2]; b = lm(X=X, y=y, icpt=1)\n");
+
+        assertThatCode(() -> scores.assertRight("B = sum((y - lmPredict(X=X, B=b, icpt=1)) ^ 2)"))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     @KnownIssue(value = "E14: an iteration within each row is refused", symptom = "not to raise a throwable")
     void newtonsMethodForEachLoansRateMayRunPastConvergence() {
         assertThatCode(() -> scripts.assertRight("""
@@ -40,5 +58,9 @@ class NeedlessRefusalsTest {
                 }
                 B = mean(12 * r)
                 """)).doesNotThrowAnyException();
+    }
+
+    private double amount() {
+        return Math.rint(100 * Math.exp(9 + 0.6 * random.nextGaussian())) / 100;
     }
 }
