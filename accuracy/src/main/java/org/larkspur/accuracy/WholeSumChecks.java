@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
 import org.larkspur.accuracy.ranges.RoundedCells;
 import org.larkspur.accuracy.ranges.WantedCheck;
@@ -62,6 +63,9 @@ record WholeSumChecks(SiteChecks sites) {
         private final Deque<BitSet> open = new ArrayDeque<>();
         private List<WantedCheck> asked = List.of();
 
+        /** Across sites all the columns are checked at first, though those with fractions may meet in no whole cell. */
+        private boolean asksOfBlocks;
+
         Search(WholeSum sum, BitSet cells) {
             this.sum = sum;
             unconfirmed.or(cells);
@@ -69,7 +73,10 @@ record WholeSumChecks(SiteChecks sites) {
         }
 
         List<WantedCheck> next(PlannedRun run) {
-            asked = sum.checksOf(open.element(), run.sumsOfParts(sum.aggregate()));
+            BitSet cells = open.element();
+            Optional<WholeSum> narrowed = asksOfBlocks ? sum.blockOf(cells) : Optional.empty();
+            asked = narrowed.map(block -> block.checksOf(block.cells(), run.sumsOfParts(block.aggregate())))
+                    .orElseGet(() -> sum.checksOf(cells, run.sumsOfParts(sum.aggregate())));
             return asked;
         }
 
@@ -83,6 +90,9 @@ record WholeSumChecks(SiteChecks sites) {
                 unconfirmed.andNot(cells);
             } else if (asked.size() == 1 && findings.contains(Finding.REFUTED) && cells.cardinality() > 1) {
                 open.addAll(sum.divide(cells));
+            } else if (asked.size() > 1 && findings.contains(Finding.REFUTED) && !asksOfBlocks) {
+                asksOfBlocks = true;
+                open.add(cells);
             }
         }
     }

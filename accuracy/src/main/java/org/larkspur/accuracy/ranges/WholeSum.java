@@ -26,13 +26,37 @@ public record WholeSum(Fragment aggregate, int line, BitSet cells, BitSet zeros)
         return List.of(first, second);
     }
 
+    /** Of a product, that of only the columns which meet in some of its cells. */
+    public Optional<WholeSum> blockOf(BitSet some) {
+        if (!(aggregate instanceof Fragment.Cross cross)) {
+            return Optional.empty();
+        }
+        int width = aggregate.resultCols();
+        int[] rows = some.stream().map(cell -> cell / width).distinct().toArray();
+        int[] cols = some.stream().map(cell -> cell % width).sorted().distinct().toArray();
+        BitSet inBlock = new BitSet();
+        BitSet zerosInBlock = new BitSet();
+        for (int cell = 0; cell < rows.length * cols.length; cell++) {
+            int own = rows[cell / cols.length] * width + cols[cell % cols.length];
+            inBlock.set(cell, some.get(own));
+            zerosInBlock.set(cell, some.get(own) && zeros.get(own));
+        }
+        Fragment block = new Fragment.Cross(
+                cross.cohort(), cross.left().select(rows), cross.right().select(cols));
+        return Optional.of(new WholeSum(block, line, inBlock, zerosInBlock));
+    }
+
     /**
      * The checks that together confirm some of the cells to be exact. There are none if the recipe is too long to be checked.
      *
      * @param parts the sums that are checked in place of an aggregate over several groups of sites
      */
     public List<WantedCheck> checksOf(BitSet some, List<Fragment> parts) {
-        Optional<RangeCheck> ofBlock = some.equals(cells) ? Optional.empty() : WholeSums.checkOfBlock(aggregate, some);
+        Optional<RangeCheck> ofBlock = some.equals(cells) || WholeSums.isCheckedByCell(aggregate)
+                ? Optional.empty()
+                : blockOf(some)
+                        .filter(block -> WholeSums.isCheckedByCell(block.aggregate))
+                        .flatMap(block -> WholeSums.checkOf(block.aggregate, block.cells::get));
         List<Optional<RangeCheck>> checks = parts.isEmpty()
                 ? List.of(ofBlock.or(() -> WholeSums.checkOf(aggregate, some::get)))
                 : parts.stream().map(part -> WholeSums.checkOf(part, _ -> true)).toList();

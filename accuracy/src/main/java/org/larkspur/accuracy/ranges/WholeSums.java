@@ -85,7 +85,7 @@ final class WholeSums {
         int cols = aggregate.resultCols();
         Matrix allowance = Cellwise.tabulate(
                 rows, cols, (row, col) -> cells.test(row * cols + col) ? 0 : RangeCheck.ANY_FINITE_WIDTH);
-        if (areCheckedByCell(rows, cols)) {
+        if (isCheckedByCell(aggregate)) {
             return exact.checkOf(aggregate, RangeCheck.Scope.FULL, allowance);
         }
         double[] ofColumns = new double[rows + cols];
@@ -100,25 +100,10 @@ final class WholeSums {
         return exact.checkOf(sums, RangeCheck.Scope.FULL, Matrix.row(ofColumns));
     }
 
-    /** The check of the block of a large product that holds these cells, if that is small enough to be checked cell by cell. */
-    static Optional<RangeCheck> checkOfBlock(Fragment aggregate, BitSet cells) {
-        int width = aggregate.resultCols();
-        int[] rows = cells.stream().map(cell -> cell / width).distinct().toArray();
-        int[] cols =
-                cells.stream().map(cell -> cell % width).sorted().distinct().toArray();
-        if (!(aggregate instanceof Fragment.Cross cross)
-                || areCheckedByCell(aggregate.resultRows(), width)
-                || !areCheckedByCell(rows.length, cols.length)) {
-            return Optional.empty();
-        }
-        return checkOf(
-                new Fragment.Cross(
-                        cross.cohort(), cross.left().select(rows), cross.right().select(cols)),
-                cell -> cells.get(rows[cell / cols.length] * width + cols[cell % cols.length]));
-    }
-
     /** Only such a check tells a zero whose terms have cancelled from that of two columns which share no row. */
-    private static boolean areCheckedByCell(int rows, int cols) {
+    static boolean isCheckedByCell(Fragment aggregate) {
+        int rows = aggregate.resultRows();
+        int cols = aggregate.resultCols();
         return rows == 1 || cols == 1 || rows * cols <= MOST_CELLS_OF_A_TABLE;
     }
 

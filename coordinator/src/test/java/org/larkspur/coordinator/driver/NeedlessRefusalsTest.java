@@ -30,10 +30,7 @@ class NeedlessRefusalsTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "E15: a partner must confirm a kink that the script lacks",
-            symptom = "not to raise a throwable")
-    void theResidualsOfARegressionAcrossAPartnerAreSummed() {
+    void theResidualsOfARegressionAcrossAPartnerAreSummed() throws InterruptedException {
         Scripts scores = new Scripts(
                 new MemoryConsortium()
                         .atLenders(
@@ -43,8 +40,7 @@ class NeedlessRefusalsTest {
                         .optingIn(),
                 "L = read('X'); X = cbind(L[, 1], read('Z')); y = L[, 2]; b = lm(X=X, y=y, icpt=1)\n");
 
-        assertThatCode(() -> scores.assertRight("B = sum((y - lmPredict(X=X, B=b, icpt=1)) ^ 2)"))
-                .doesNotThrowAnyException();
+        scores.assertRight("B = sum((y - lmPredict(X=X, B=b, icpt=1)) ^ 2)");
     }
 
     @Test

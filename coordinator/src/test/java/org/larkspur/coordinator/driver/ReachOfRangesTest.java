@@ -105,4 +105,13 @@ class ReachOfRangesTest {
         scripts.assertRight("B = 2 + 1e7 * (sum(quarter) - nrow(X) / 4)");
         scripts.assertFails("B = 2 + mean(tiny > mean(tiny))", ErrorCode.NUMERICALLY_UNSTABLE);
     }
+
+    @Test
+    void soIsACellOfATableThatHasAPartnersFractionsInOthers() throws InterruptedException {
+        String table =
+                "A = cbind(%s, Z[, 1], matrix(1, nrow(X), 1)); G = t(A) %%*%% A; B = 2 + (G[1, 3] == nrow(X) / %d)";
+
+        scripts.assertRight(table.formatted("quarter", 4));
+        scripts.assertFails(table.formatted("tiny", 2), ErrorCode.NUMERICALLY_UNSTABLE);
+    }
 }
