@@ -1,6 +1,6 @@
-# The last checks
+# The checks at 0c410ce0
 
-These ran at `0c410ce0`, after the last fix, all at once on one overloaded machine.
+These ran all at once on one overloaded machine. [Later ones](2841-the-checks-after-the-last-fixes.md) followed further fixes.
 
 ## The record against the promises
 
@@ -12,8 +12,8 @@ Its 14 runs were repeated, among them 200 analysts on 17 sites under lost leader
 | Promise | What was seen | Reading |
 |---|---|---|
 | D91 | A job was accepted after two of three ledgers had been emptied | The logs show that the leader had kept its term, and refilled both up to their marks within 7 s. The check assumes that it has stepped down |
-| D125 | One call said "there is no dataset" while policies were being edited | Probably M20's fix has a race: the site admits the dataset again between the catalog and the plan. Not mended |
-| D136 | One call raised `VersionUnavailable`, in a run with two publications | Not explained. A policy's edit also restarts a call |
+| D125 | One call said "there is no dataset" while policies were being edited | Probably M20's fix has a race: the site admits the dataset again between the catalog and the plan. Mended later, as M22 |
+| D136 | One call raised `VersionUnavailable`, in a run with two publications | Explained later, as part of M22 |
 
 It does not cover workers, sign-in, revocation, upgrades, large tables or most guards of privacy.
 

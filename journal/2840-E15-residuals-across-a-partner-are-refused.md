@@ -12,6 +12,6 @@ The finder had blamed a fixed allowance for each site's part. A print of each qu
 
 **Cost.** One more round trip, for a job that is in doubt.
 
-**Left.** The finder also saw the residuals of one score on another refused for their drift, which is K49.
+**Left.** On real processes the finder's 32 such jobs now complete. The residuals of one score on another are still refused for their drift on 7 of 8 books, which is K49.
 
 **Tests.** `NeedlessRefusalsTest.theResidualsOfARegressionAcrossAPartnerAreSummed`, seen to fail first. `ReachOfRangesTest` shows that a cell which only came out whole is still refused there.

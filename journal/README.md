@@ -939,7 +939,7 @@ One entry for each bug, under its id.
 | [2826](2826-G30-a-late-consent-stayed-on-the-leader.md) | G30: A late consent stayed on the leader |
 | [2827](2827-what-all-the-fixes-cost-the-burst.md) | What all the fixes cost the burst |
 | [2828](2828-a-second-reading-of-the-last-changed-tests.md) | A second reading of the last changed tests |
-| [2829](2829-the-last-checks.md) | The last checks |
+| [2829](2829-the-last-checks.md) | The checks at 0c410ce0 |
 | [2830](2830-T60-a-consent-was-spent-before-the-start-it-was-meant-for.md) | T60: A consent was spent before the start that it was meant for |
 | [2831](2831-the-recorder-of-syncs-met-other-events.md) | The recorder of syncs met other events |
 | [2832](2832-E12-a-moved-pivot-multiplied-leaning-errors.md) | E12: A moved pivot multiplied errors that lean one way |
@@ -951,6 +951,7 @@ One entry for each bug, under its id.
 | [2838](2838-M32-two-statements-on-sign-in.md) | M32: Two statements on sign-in were not kept |
 | [2839](2839-a-second-reading-of-the-latest-tests.md) | A second reading of the latest tests |
 | [2840](2840-E15-residuals-across-a-partner-are-refused.md) | E15: The residuals of a regression across a partner can be refused |
+| [2841](2841-the-checks-after-the-last-fixes.md) | The checks after the last fixes |
 | [3703](3703-E11-gaps-that-became-numbers.md) | E11: gaps and empty cohorts that became plausible numbers |
 | [4000](4000-C40-a-missing-flag-was-true-in-a-formula.md) | C40: A missing flag was true in a formula, and a missing outcome was good |
 | [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) | A hang of the API's tests that did not repeat |
