@@ -8,6 +8,6 @@
 
 **Fix.** A reading that would drop or change a token is made again after 250 ms, and that one counts.
 
-**Cost.** Requests wait that long, once, after a revocation. A copy that stalls for longer still refuses them meanwhile, since a revocation must not wait for ever.
+**Cost.** Requests wait that long, once, after a revocation. A copy that stalls for longer still refuses them meanwhile, since a revocation must not wait for ever. An independent model-run attempt showed that with a gap of 0.4 s, and the manual now says to rename.
 
 **Test.** `TokenRegistryTest`, which needs the fix's pause and so was not seen to fail.

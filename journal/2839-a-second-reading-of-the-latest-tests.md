@@ -11,4 +11,6 @@ An independent model-run reading compared each changed test with its earlier for
 | `NewLedgerTest` | With consent on one node and no site, one lost election left it waiting | Two tests give consent on all three, as the manual says. Three others still give it on one |
 | The dump of a hung JVM | `jcmd` gives up after 10 s | It waits 60 s |
 
+Another independent model-run reading judged these changes. It found the two tests that now give consent everywhere slightly weaker, and the rest as strict or stricter.
+
 None of these races had been seen. `BehindLimitsTest`, `CoincidingGroupsTest`, `ApiTest`, `OldVersionsTest`, `Syncs` and `LoneCoordinatorTest` were found as strict as before.

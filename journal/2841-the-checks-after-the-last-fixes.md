@@ -9,6 +9,11 @@ Its nine main runs were repeated at `62dcbbcb`, and all passed: chaos, an outage
 
 With 200 analysts on 17 sites, and six other clusters on the same eight cores, 212 submissions had gone unanswered for 60 s.
 
+## An attempt to break the last fixes
+
+An independent model-run attempt read them all, but had only seven minutes on real processes. It found no wrong answer, loss or new bug, and what is left of [M31](2837-M31-copying-the-tokens-refused-valid-ones.md).
+It did not try the fixes of E15 and C42.
+
 ## Two failures that had been seen once
 
 An independent model-run test of an operator's work killed a lone coordinator about 68 times, and it always served again within 26 s. Of 51 starts of a site, none ended in silence. Both stay unexplained.
@@ -20,4 +25,5 @@ An independent model-run test of an operator's work killed a lone coordinator ab
 - `means` of a test on a column with gaps counts those rows as false, though the same text is refused as a label.
 - `mean((ts ^ 2) %% 97)` differed from NumPy's by 1e-2, perhaps through NumPy's `pow`.
 - A backup that is taken while a new history has been ordered may carry the consent with it.
+- If a job's report is damaged in both of a lone coordinator's databases, `accept-loss` does not drop it, and `backup` exits 1 until it expires.
 - Polars columns of 128-bit integers make `predict` panic.
