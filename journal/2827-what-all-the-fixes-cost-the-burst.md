@@ -14,3 +14,16 @@ In both quiet pairs the p99 is 3 to 4% longer, and the coordinators take 8 to 9%
 In all six runs no job failed, all 80 descents ran ahead, and the worst answer was off by 3.6e-11.
 
 These sites admit any script. The burst under approvals, where the rule of parts runs, has still not been timed.
+
+## After the last fixes
+
+The same at `0aec1d52`, with valid yardsticks in all six runs. The host grew quieter from run to run, which favours the second of each pair.
+
+| | `5d4a73b1` | `0aec1d52` |
+|---|---|---|
+| p99 of the 200 jobs, s | 36.1, 33.3, 30.6 | 34.2, 31.1, 28.9 |
+| The median wait, s | 21.8, 18.0, 14.7 | 21.3, 18.4, 15.8 |
+| The lenders' CPU seconds | 717, 688, 671 | 719, 639, 589 |
+| The coordinators' CPU seconds | 310, 260, 222 | 282, 250, 237 |
+
+No cost shows beyond that drift. No job failed, and the worst answer was again off by 3.6e-11.

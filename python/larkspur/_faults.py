@@ -198,8 +198,8 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has a few gaps that cannot be filled":
             return TooFewRows(
                 f"'{name}' is missing or infinite in only a few rows at some lender, which a fill would pick out",
-                'Give encoding="woe" or "onehot", which put those rows in a bin with others. '
-                f'Or fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". {IF_DERIVED}',
+                f'Fit on an expression that has no gaps, such as "log(max(fillna(x, 1), 1))" for "log(x)". {IF_DERIVED} '
+                'Or give encoding="woe" or "onehot", which put those rows in a bin with others.',
             )
         case "has a few gaps that take another fill":
             asked, fixed = (edge_text(float(f"{float(fill):.9g}"), variable.kind) for fill in detail.split())
