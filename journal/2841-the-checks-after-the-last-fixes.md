@@ -7,7 +7,13 @@ It replaced its checks of D91 and D136, which had been wrong. Workers, revocatio
 
 Its nine main runs were repeated at `62dcbbcb`, and all passed: chaos, an outage, damaged disks, workers, revocation, sign-in, an upgrade, users under the library, and the rules.
 
-With 200 analysts on 17 sites, and six other clusters on the same eight cores, 212 submissions had gone unanswered for 60 s.
+With 200 analysts on 17 sites, and six other clusters on the same eight cores, 212 submissions had gone unanswered for 60 s. On ten cores of its own that run passed, on the final code.
+
+## CI and the first cases
+
+The whole CI passed at `4e04f0e1`. At `0aec1d52` four tests of `test_binning.py` failed, since a hint's two remedies had changed places. The order was put back, and only the tasks near that hint were run again.
+
+9 of the first cases were run on the final code before time ran out, and passed. Those of L1 and L5 gave no verdict in 14 minutes. Tables S and P were not reached.
 
 ## An attempt to break the last fixes
 
