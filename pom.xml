@@ -18,6 +18,7 @@
     <module>accuracy</module>
     <module>protocol</module>
     <module>gate</module>
+    <module>ingest</module>
     <module>site</module>
     <module>site-masked</module>
     <module>site-spark</module>
@@ -71,6 +72,11 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-gate</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-ingest</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

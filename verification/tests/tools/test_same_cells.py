@@ -19,7 +19,7 @@ from ..known.marks import known_issue
 from .books import ANY_SCRIPT, cluster_of
 from .engines import TABLE, queried
 
-SITES_TABLE = ROOT / "site/src/main/resources/org/larkspur/site/source/cells.json"
+SITES_TABLE = ROOT / "ingest/src/main/resources/org/larkspur/ingest/cells.json"
 WORDS = json.loads(SITES_TABLE.read_text())
 LEVELS = ["car", "small business", "Crédit Général", "Việt", "서울", "7", "None"]
 GAPS = [spelled for mark in WORDS["missing"] for spelled in (mark, mark.upper(), f" {mark} ")]

@@ -15,12 +15,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.Format;
+import org.larkspur.ingest.SchemaDraft;
+import org.larkspur.ingest.SchemaFile;
+import org.larkspur.ingest.SourceFiles;
+import org.larkspur.ingest.StrayFiles;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.Format;
-import org.larkspur.site.source.SchemaDraft;
-import org.larkspur.site.source.SchemaFile;
-import org.larkspur.site.source.SourceFiles;
-import org.larkspur.site.source.StrayFiles;
 
 /** One site's part of one dataset: a file such as {@code DATA/<site>/<dataset>.parquet}, or a folder of parts. */
 public record DataFile(String site, String dataset, Path path) {

@@ -34,8 +34,9 @@ class ArchitectureTest {
         "accuracy, algebra|kernels|language|planner",
         "protocol, algebra|kernels",
         "gate, algebra|kernels|protocol",
-        "site, algebra|kernels|protocol|gate",
-        "masked, algebra|kernels|protocol|gate|site",
+        "ingest, algebra",
+        "site, algebra|kernels|protocol|gate|ingest",
+        "masked, algebra|kernels|protocol|gate|ingest|site",
         "coordinator, algebra|kernels|language|planner|accuracy|protocol"
     })
     void aModuleSeesOnlyTheModulesThatItMay(String module, String visible) {
@@ -68,7 +69,7 @@ class ArchitectureTest {
     void whatReadsRowsCannotReachTheNetwork() {
         noClasses()
                 .that()
-                .resideInAPackage("org.larkspur.site.[scan|moments|memory|store|source]..")
+                .resideInAnyPackage("org.larkspur.ingest..", "org.larkspur.site.[scan|moments|memory|store]..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "io.grpc..", "org.larkspur.protocol.link..")

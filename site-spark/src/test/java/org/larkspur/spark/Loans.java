@@ -9,7 +9,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.Table;
 
 /** A small table whose columns each put one rule to the test, with rare rows that lie in different shards. */

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
@@ -37,7 +38,6 @@ import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
 

@@ -32,11 +32,11 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.language.value.Datasets;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.site.source.SchemaFile;
-import org.larkspur.site.source.SourceFiles;
 
 /** Each dataset whole: every site's rows, read as that site would read them, in the order that a cluster gives them. */
 final class PooledData {

@@ -20,10 +20,10 @@ import org.larkspur.cli.PrivateFile;
 import org.larkspur.cli.migration.RunFolderFormat;
 import org.larkspur.cli.node.RandomSecrets;
 import org.larkspur.cli.node.TokenFile;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.source.SchemaFile;
 
 /** What happens once in a cluster's life: its sites get their data, and everyone gets keys. */
 public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SitePolicy policy) {

@@ -10,8 +10,8 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.client.ApiClient;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.site.SiteConfig;
-import org.larkspur.site.source.ImportException;
 import org.larkspur.site.store.Published;
 
 /** {@code cluster publish}: a new data version at one site. */

@@ -12,7 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.larkspur.cli.DataFile;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.SourceFiles;
 
 /** A site's {@code source_dir}: the files that it first imports, beside their schemas. The site copies them from there. */
 final class RetainedSources {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.cli.Folders;
 import org.larkspur.coordinator.ledger.LedgerDatabase;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.store.SiteStore;
 
 /** Nodes serve as soon as they can, so a cluster whose first {@code cluster up} never finished may have been used. */

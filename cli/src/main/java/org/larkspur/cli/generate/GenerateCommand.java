@@ -7,9 +7,9 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.SiteNode;
-import org.larkspur.site.source.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.cli.generate.DatasetRecipe.Column;
 import org.larkspur.cli.generate.LoanBook.Share;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /** A share's rows in key order, so that a site's store can take them with no file and no sort between. */
 record GeneratedRows(LoanBook book, Share share) implements RowSource {

@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
-import org.larkspur.site.source.SchemaFile;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.SchemaFile;
+import org.larkspur.ingest.SourceFiles;
 
 /** What is refused before any process starts. {@code verification/} tests clusters that run. */
 class UpCommandTest {

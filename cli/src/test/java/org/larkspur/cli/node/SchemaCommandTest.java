@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Invocation;
-import org.larkspur.site.source.SchemaFile;
+import org.larkspur.ingest.SchemaFile;
 
 class SchemaCommandTest {
     @TempDir

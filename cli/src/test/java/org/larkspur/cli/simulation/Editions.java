@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /** What the lenders publish. Each edition has other rows, so a mix of versions would show in any result. */
 final class Editions {

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /** A file of commas, with a header line. */
 final class OldCsv implements OldSource {

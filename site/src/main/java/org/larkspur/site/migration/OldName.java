@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.Fingerprints;
 import org.larkspur.site.store.SegmentId;
 

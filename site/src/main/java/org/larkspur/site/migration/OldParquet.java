@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /** A Parquet file, with the SQL by which DuckDB gave each cell. */
 final class OldParquet implements OldSource {

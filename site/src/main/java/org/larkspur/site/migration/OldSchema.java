@@ -11,8 +11,8 @@ import java.util.Set;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
 
 /**
  * A schema of format 2 or 3.

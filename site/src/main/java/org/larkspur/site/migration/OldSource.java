@@ -3,8 +3,8 @@ package org.larkspur.site.migration;
 import java.nio.file.Path;
 import java.util.List;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
 
 /** A source file as formats 1 to 3 read it. It checks nothing that the name of the resulting table will show. */
 sealed interface OldSource extends RowSource permits OldCsv, OldParquet {

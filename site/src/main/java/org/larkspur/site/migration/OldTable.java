@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.TableTail;
 
 /** A table's file of formats 1 to 3. It holds only cells, and its keys are among the fingerprints in the archive. */

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.TableTail;
 
 /** A table's file of format 4: rows of plain doubles, then the keys, and then a footer. */

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.larkspur.algebra.Sha256;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.SourceFiles;
 
 /**
  * Hashes of the files without keys that a site has appended. They show a repeated append even after its rows were corrected or moved. A

@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.gate.PartRules;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
 
 /**

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.protocol.codec.Announcement;
-import org.larkspur.site.source.ImportException;
 
 /** Keeps what a site has to announce within what the coordinators keep. */
 record CatalogLimit(SiteId site, TableDirectory directory) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
 
 /**

@@ -3,7 +3,7 @@ package org.larkspur.site.store;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /** What to do with a publication in which a dataset loses a row, a column, or a column's values. */
 public enum DroppedRows {

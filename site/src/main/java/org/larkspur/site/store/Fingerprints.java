@@ -23,7 +23,7 @@ import java.util.zip.CheckedInputStream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /**
  * A key and a hash for each row of a table, in key order, in a file for each segment. They are kept off the state disk, so that a new version can

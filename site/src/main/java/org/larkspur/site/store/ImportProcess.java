@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.site.source.SchemaFile;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
+import org.larkspur.ingest.SourceFiles;
 
 /**
  * Imports files in a JVM of its own. The readers' native memory is given back when it ends, and a file that crashes

@@ -10,8 +10,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.protocol.codec.PublicationState;
-import org.larkspur.site.source.ImportException;
 
 /**
  * What the coordinators' ledger is known to have of the site's publications. A job waits only for the sites that the ledger shows to hold

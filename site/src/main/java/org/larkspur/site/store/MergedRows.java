@@ -3,7 +3,7 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.util.List;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /**
  * Served rows and new ones, in the order of their keys.

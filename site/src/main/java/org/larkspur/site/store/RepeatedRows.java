@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /** What to do with an append of rows without keys, if the dataset once grew by those very rows. Only ALLOW takes one that repeats some. */
 public enum RepeatedRows {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /** A table that is written and mapped as the store's are, but belongs to no version and leaves no file behind. */
 public final class ScratchTable implements AutoCloseable {

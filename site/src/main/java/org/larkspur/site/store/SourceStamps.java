@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.protocol.disk.FileStamp;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.SourceFiles;
 
 /**
  * An owner's files as they were when the command came. An import goes on after its command is interrupted, and must not take a

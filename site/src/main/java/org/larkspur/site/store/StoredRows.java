@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /** The rows of some segments, to write them again. Every key and cell has passed its checksum. */
 record StoredRows(List<TableFile> files) implements RowSource {

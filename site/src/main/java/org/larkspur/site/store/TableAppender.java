@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.SharedRows;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.SharedRows;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
 /**

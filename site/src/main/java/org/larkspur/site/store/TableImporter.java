@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.site.source.SchemaFile;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
 /** Turns an owner's files, or a program's rows, into tables in the {@link TableDirectory}. No job can see one until a publication names it. */

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -12,9 +12,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongUnaryOperator;
 import org.larkspur.algebra.catalog.Schema;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.site.source.SortedRows;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SortedRows;
 
 /**
  * Writes a source's rows as segments in a draft. The source's thread only gathers them into blocks. Those are encoded and hashed on

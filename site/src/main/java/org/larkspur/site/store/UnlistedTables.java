@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /**
  * What the state disk still holds when a site has lost its list of versions, and starts anew from {@code source_dir}. It is

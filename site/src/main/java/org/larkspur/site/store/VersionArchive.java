@@ -18,10 +18,10 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.protocol.disk.Durable;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.site.source.SchemaFile;
 
 /** The store's part of the mark disk: for the versions that jobs may still use, a copy of each segment, their schemas and their rows' fingerprints. */
 public final class VersionArchive {

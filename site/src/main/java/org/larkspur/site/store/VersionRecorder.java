@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.Rules;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /**
  * Rule 7: a dataset's new table differs from each of its earlier ones in no rows, or in enough. Otherwise the same

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /**
  * Noise in the kinds of column that real tables have, since code is compiled only for the branches that it has taken. A

@@ -26,7 +26,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Cleared;
-import org.larkspur.site.source.ImportException;
+import org.larkspur.ingest.ImportException;
 
 /** Draws a policy and a book's history, and notes the rows behind every sum that leaves. */
 class DifferencesTest {

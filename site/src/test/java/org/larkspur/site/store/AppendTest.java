@@ -27,9 +27,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.protocol.disk.FileStamp;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.SchemaFile;
 import org.larkspur.testing.KnownIssue;
 
 class AppendTest {
@@ -303,7 +303,9 @@ class AppendTest {
     @Test
     void daysAreNotAddedToTicksNorTicksToDays() throws IOException {
         Path durations = Files.createDirectory(disks.root().resolve("durations"));
-        Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), durations.resolve("loans.parquet"));
+        Files.copy(
+                Path.of("../ingest/src/test/resources/parquet/pandas-durations.parquet"),
+                durations.resolve("loans.parquet"));
         Path ticks = csv("key,delay", 0, 100, "%d,86400000000000");
         try (SiteStore store = open(ticks)) {
             assertRefused(store, durations, "column 'delay' is in elapsed days at the new rows");
@@ -320,7 +322,9 @@ class AppendTest {
     @Test
     void anEmptyColumnHasNoUnitToConflictWithDays() throws IOException {
         Path durations = Files.createDirectory(disks.root().resolve("durations"));
-        Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), durations.resolve("loans.parquet"));
+        Files.copy(
+                Path.of("../ingest/src/test/resources/parquet/pandas-durations.parquet"),
+                durations.resolve("loans.parquet"));
         try (SiteStore store = open(csv("key,delay", 0, 100, "%d,"))) {
             store.append(durations);
             assertThat(store.append(csv("key,delay", 300, 400, "%d,")).summary())

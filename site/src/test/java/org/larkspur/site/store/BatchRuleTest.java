@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /** Twenty columns need 50 new rows, and forty need 90. */
 class BatchRuleTest {

@@ -14,8 +14,8 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
 
 class CatalogLimitTest {
     @Test

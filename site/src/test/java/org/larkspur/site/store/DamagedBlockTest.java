@@ -46,10 +46,10 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowCursor;
-import org.larkspur.site.source.RowSource;
 
 /**
  * Nothing that came of a damaged block is released, and nothing is remembered:

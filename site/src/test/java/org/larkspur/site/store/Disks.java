@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 /** One site's folders under a test's root, and the data and accidents that tests put there. */
 record Disks(Path root) {

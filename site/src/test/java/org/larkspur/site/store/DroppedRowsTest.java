@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.site.source.SchemaFile;
+import org.larkspur.ingest.SchemaFile;
 
 class DroppedRowsTest {
     @TempDir

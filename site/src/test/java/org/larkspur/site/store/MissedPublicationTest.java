@@ -17,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.codec.NumberedVersion;
-import org.larkspur.site.source.RowSource;
 
 class MissedPublicationTest {
     @TempDir

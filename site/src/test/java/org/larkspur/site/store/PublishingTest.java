@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
 
 class PublishingTest {
     private Disks disks;

@@ -19,9 +19,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.larkspur.site.source.ImportException;
-import org.larkspur.site.source.SchemaFile;
-import org.larkspur.site.source.SourceFiles;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.SchemaFile;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.store.ExportWriter.Loan;
 import org.larkspur.site.store.ExportWriter.Loans;
 

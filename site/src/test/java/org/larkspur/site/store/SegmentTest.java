@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.gate.view.ColumnStatistics;
-import org.larkspur.site.source.RowSource;
+import org.larkspur.ingest.RowSource;
 
 class SegmentTest {
     @Test

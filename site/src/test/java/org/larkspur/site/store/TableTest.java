@@ -28,9 +28,9 @@ import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.view.ColumnStatistics;
+import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.PublicationState;
-import org.larkspur.site.source.RowSource;
 
 class TableTest {
     @TempDir

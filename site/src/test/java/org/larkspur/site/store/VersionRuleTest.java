@@ -18,8 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.source.RowSource;
-import org.larkspur.site.source.SchemaFile;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.testing.KnownIssue;
 
 /** Versions in which every row differs, though only a few borrowers' values do. */

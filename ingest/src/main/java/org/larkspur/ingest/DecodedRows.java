@@ -1,0 +1,147 @@
+package org.larkspur.ingest;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Schema;
+
+/** A source's rows, as its schema and its site's settings read them. */
+final class DecodedRows implements RowSource {
+    private final FormatReader reader;
+    private final Schema schema;
+    private final List<String> skip;
+    private final Map<String, Set<String>> rareValues;
+    private final boolean hasKinds;
+
+    /** By column, the spellings of the rare values that no cell has had yet. Decoders on any thread strike them off. */
+    private final Map<String, Set<String>> unmet = new HashMap<>();
+
+    private final Map<String, Set<String>> rareAsListed;
+
+    private FormatSurvey survey;
+
+    DecodedRows(FormatReader reader, SchemaFile agreed) throws ImportException {
+        this.reader = reader;
+        this.schema = agreed.fit(reader.columns(), reader.partitions());
+        this.skip = agreed.skip();
+        this.rareAsListed = agreed.rare();
+        this.hasKinds = !agreed.columns().isEmpty();
+        this.rareValues = ColumnNames.byColumn(
+                agreed.rare(),
+                Stream.concat(reader.columns().stream(), skip.stream()).toList(),
+                "<dataset>" + SchemaFile.RARE);
+    }
+
+    @Override
+    public List<String> columns() {
+        return schema.names();
+    }
+
+    @Override
+    public Schema schema() {
+        return schema;
+    }
+
+    @Override
+    public boolean hasKeys() {
+        return reader.hasKeys();
+    }
+
+    @Override
+    public Map<String, String> currencies() throws IOException {
+        return CurrencyNames.among(survey().units(), reader.durations(), columns());
+    }
+
+    @Override
+    public boolean showsDecimalCommaAmongCommas() throws IOException {
+        return reader.isSeparatedByCommas()
+                && reader.format().decimal() == null
+                && Character.valueOf(',').equals(survey().format().decimal());
+    }
+
+    @Override
+    public void sendTo(Sink sink) throws IOException {
+        Map<String, Format> formats = survey().byColumn(columns());
+        if (reader.format().dayZero() != null
+                && schema.columns().stream().noneMatch(column -> column.kind() == Column.Kind.DATE)) {
+            throw new ImportException(
+                    "<dataset>%s sets \"day_zero\", but no column has the kind \"date\". Give the serial numbers that kind in the schema"
+                            .formatted(Format.SUFFIX));
+        }
+
+        long[] rows = {0};
+        reader.read(
+                schema.columns().stream()
+                        .map(column -> fieldOf(column, formats.get(column.name())))
+                        .toList(),
+                (key, cells, from) -> {
+                    rows[0]++;
+                    sink.accept(key, cells, from);
+                });
+        if (!hasKinds) {
+            survey().requireNoMonths();
+        }
+        Long stated = reader.format().rows();
+        if (stated != null && stated != rows[0]) {
+            throw new ImportException(
+                    "it has %d rows, but \"rows\" in <dataset>%s says %d. Look for totals, copies or rows that were left out"
+                            .formatted(rows[0], Format.SUFFIX, stated));
+        }
+    }
+
+    @Override
+    public Map<String, Set<String>> absentRareValues() {
+        ColumnNames names = new ColumnNames(columns());
+        Map<String, Set<String>> absent = new HashMap<>();
+        rareAsListed.forEach((column, values) -> {
+            Set<String> left = unmet.get(names.match(List.of(column)).getFirst());
+            absent.put(
+                    column,
+                    values.stream()
+                            .filter(value -> left == null || left.contains(Spelling.of(value)))
+                            .collect(Collectors.toSet()));
+        });
+        return absent;
+    }
+
+    private FormatSurvey survey() throws IOException {
+        if (survey == null) {
+            survey = FormatSurvey.of(reader, schema.columns(), skip);
+        }
+        return survey;
+    }
+
+    private FormatReader.Field fieldOf(Column column, Format format) {
+        Set<String> rare = rareValues.getOrDefault(column.name(), Set.of());
+        Set<String> listed = new HashSet<>(rare);
+        listed.addAll(column.levels());
+        Set<String> levels = column.levels().stream().map(String::strip).collect(Collectors.toSet());
+        listed.removeIf(value -> levels.contains(ParquetReader.unescaped(value.strip())));
+        FormatReader.Decoder decoder = Decoders.of(column, rare, reader, format);
+        boolean hasRare = column.kind() == Column.Kind.TEXT && !rare.isEmpty();
+        return new FormatReader.Field(
+                column.name(), column.kind(), listed, levels, hasRare ? notingRare(column, decoder) : decoder);
+    }
+
+    private FormatReader.Decoder notingRare(Column column, FormatReader.Decoder decoder) {
+        Set<String> left = rareValues.get(column.name()).stream()
+                .map(Spelling::of)
+                .collect(Collectors.toCollection(ConcurrentHashMap::newKeySet));
+        unmet.put(column.name(), left);
+        double other = column.levels().indexOf(SchemaFile.OTHER) + 1.0;
+        return text -> {
+            double code = decoder.decode(text);
+            if (code == other) {
+                left.remove(Spelling.of(text));
+            }
+            return code;
+        };
+    }
+}

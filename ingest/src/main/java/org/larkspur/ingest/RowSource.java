@@ -1,0 +1,52 @@
+package org.larkspur.ingest;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.catalog.Schema;
+
+/** A dataset's rows, in any order. They may be asked for more than once. */
+public interface RowSource {
+    String KEY = "key";
+
+    /** Far from any key that a lender would use. */
+    long FIRST_ROW_NUMBER = Long.MIN_VALUE;
+
+    /** Without the key. */
+    List<String> columns();
+
+    default Schema schema() {
+        return Schema.numeric(columns());
+    }
+
+    /** If not, rows are numbered from {@link #FIRST_ROW_NUMBER} in place of keys. */
+    default boolean hasKeys() {
+        return true;
+    }
+
+    /** By column, for those whose cells or format name one. */
+    default Map<String, String> currencies() throws IOException {
+        return Map.of();
+    }
+
+    /**
+     * Whether only its cells showed a decimal comma, and commas also separate them. A later file must be read so too, or its 12.500 would
+     * be 12.5.
+     */
+    default boolean showsDecimalCommaAmongCommas() throws IOException {
+        return false;
+    }
+
+    /** Once the rows have been sent: by column, the values that are listed as rare and that no row has. */
+    default Map<String, Set<String>> absentRareValues() {
+        return Map.of();
+    }
+
+    void sendTo(Sink sink) throws IOException;
+
+    interface Sink {
+        /** Takes the row that starts at {@code cells[from]}. The array is the caller's again once this returns. */
+        void accept(long key, double[] cells, int from) throws IOException;
+    }
+}
