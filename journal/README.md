@@ -984,3 +984,6 @@ One entry for each bug, under its id.
 | [4200](4200-C42-a-mode-at-a-higher-threshold.md) | C42: A mode at a higher threshold, and in a tail |
 | [4201](4201-C43-C44-bins-that-serve-the-call-badly.md) | C43, C44: Bins that serve the call badly |
 | [4202](4202-C45-hints-that-the-policy-denies.md) | C45: Hints that the policy denies |
+
+## Declarations in place of guesses, memory at safe sites, and joins
+
