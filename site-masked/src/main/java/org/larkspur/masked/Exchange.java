@@ -10,7 +10,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
@@ -44,7 +43,7 @@ import org.larkspur.site.store.Table;
  * One try at one masked product, as this site sees it. Nothing is masked until both sites have opted in and their keys
  * have matched, and no value until every cell of the product is certified.
  */
-final class Exchange {
+final class Exchange implements Protocol {
     private final ExchangeContext here;
     private final ProductAssignment assignment;
     private final Snapshot snapshot;
@@ -62,12 +61,8 @@ final class Exchange {
         this.stalls = new StallDetector(here.clock());
     }
 
-    /**
-     * @param gate what the gate says of the side's column sums, as if a job had asked for them
-     * @throws Declined if this site refuses
-     * @throws IOException if the peer is lost, or has refused
-     */
-    AdditiveShare run(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
+    @Override
+    public AdditiveShare run(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
         try {
             return assignment.calls() ? call(gate) : host(gate);
         } finally {
@@ -75,13 +70,13 @@ final class Exchange {
         }
     }
 
-    /** For how long the peer has been listened to in vain. Empty until it has first spoken. */
-    Optional<Duration> silence() {
+    @Override
+    public Optional<Duration> silence() {
         return line.filter(PeerConnection::hasSpoken).map(PeerConnection::silence);
     }
 
-    /** Whether the link has failed, this site is stuck, or the policy no longer allows the product. */
-    boolean mustEnd() {
+    @Override
+    public boolean mustEnd() {
         return line.filter(PeerConnection::isDead).isPresent()
                 || isStuck()
                 || assignment.objectionUnder(here.site().policy().current()).isPresent();
@@ -95,7 +90,8 @@ final class Exchange {
         return line.filter(open -> stalls.isStuck(open, scanned)).isPresent();
     }
 
-    void disconnect() {
+    @Override
+    public void disconnect() {
         line.ifPresent(PeerConnection::close);
     }
 
@@ -112,44 +108,23 @@ final class Exchange {
                         .setKeysLow(own.keys().low())
                         .build());
         peer.keepAlive();
-        return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), gate);
+        return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), ownRules, gate);
     }
 
-    /** Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. */
     private AdditiveShare host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
         PeerConnector.Call call = here.connector()
                 .await(assignment.peer(), optIn().getStamp(), assignment.deal().getConnectMillis());
         PeerSession peer = converse(call.connection());
-        long first = assignment.deal().getFirstRow();
-        KeyDigest theirs =
-                new KeyDigest(call.optIn().getKeysHigh(), call.optIn().getKeysLow());
-        if (call.optIn().getRows() != shape.rows()
-                || shape.rows() > base().rows() - first
-                || !theirs.equals(here.site()
-                        .store()
-                        .keysOf(snapshot.version(), base().holding().dataset(), first, shape.rows()))) {
-            throw Declined.because(Refusal.KEYS_INTERLEAVE);
-        }
-        if (!admitsRangeFrom(first)) {
-            throw Declined.because(Refusal.NARROW_FILTER);
-        }
+        Rules rules = RangeAdmission.admit(here, snapshot, base(), assignment.deal(), call.optIn(), ownRules);
         peer.tell(Release.OWN_OPT_IN, optIn().build());
         peer.keepAlive();
-        return multiply(peer, call.optIn(), gate);
+        return multiply(peer, call.optIn(), rules, gate);
     }
 
-    /** The caller sees only a link that breaks, so the site's own log must name the fault. */
-    private boolean admitsRangeFrom(long first) throws IOException {
-        try {
-            return here.served().admit(snapshot.version(), base().holding(), first, shape.rows(), ownRules);
-        } catch (IOException e) {
-            throw new IOException("the record of served ranges under mark_dir cannot be read or written: " + e, e);
-        }
-    }
-
-    private AdditiveShare multiply(PeerSession peer, PeerWire.OptIn theirs, CompletableFuture<Verdict> gate)
+    private AdditiveShare multiply(
+            PeerSession peer, PeerWire.OptIn theirs, Rules rules, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
-        JointGate joint = new JointGate(shape, agreedRules(theirs), parts(), peer, here.throttle());
+        JointGate joint = new JointGate(shape, agreedRules(theirs, rules), parts(), peer, here.throttle());
         Masks pad = agreePad(peer);
         try {
             return joint.release(assignment.side(), gate.get(), this::range, new UnderMasks(peer, pad));
@@ -207,13 +182,13 @@ final class Exchange {
     }
 
     /** The stricter of the two policies binds both. */
-    private Rules agreedRules(PeerWire.OptIn theirs) {
+    private Rules agreedRules(PeerWire.OptIn theirs, Rules own) {
         PeerWire.OptIn.Builder terms =
                 theirs.toBuilder().clearKeysHigh().clearKeysLow().setThreshold(ownRules.threshold());
         if (!terms.build().equals(optIn().build())) {
             throw Declined.because(Refusal.MALFORMED);
         }
-        return new Rules(Math.max(ownRules.threshold(), theirs.getThreshold()));
+        return new Rules(Math.max(own.threshold(), theirs.getThreshold()));
     }
 
     private Masks agreePad(PeerSession peer) throws IOException, InterruptedException {
@@ -239,7 +214,7 @@ final class Exchange {
     private PeerSession converse(PeerConnection opened) {
         opened.listen();
         line = Optional.of(opened);
-        return new PeerSession(opened, here.site().log(), here.site().policy(), assignment);
+        return new PeerSession(opened, here.site().log(), here.site().policy(), assignment, assignment.calls());
     }
 
     private PeerWire.OptIn.Builder optIn() {

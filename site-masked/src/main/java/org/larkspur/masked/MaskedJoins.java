@@ -2,7 +2,6 @@ package org.larkspur.masked;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -13,27 +12,19 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
-import org.larkspur.gate.Rules;
-import org.larkspur.gate.Variety;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
-import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Scheduler;
 import org.larkspur.protocol.masked.CpuThrottle;
-import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.gateway.PeerLost;
 import org.larkspur.site.memory.Quota;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.scan.BufferNeeds;
-import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Pin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,14 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class MaskedJoins implements MaskedExchange {
     private static final Logger LOG = LoggerFactory.getLogger(MaskedJoins.class);
     private static final Duration ROUNDS = Duration.ofMillis(250);
-
-    /** Beside those that wait for the log, there are four to mask with and three to multiply. */
-    private static final int BLOCKS_HELD = BlockStream.BLOCKS_AHEAD + 7;
-
-    private static final int PRODUCTS_HELD = 4;
-
-    /** A count's triples are twice their correction, and as much again is on its way while they are checked. */
-    private static final int SUPPLIES_HELD = 6;
 
     private final ExchangeContext here;
     private final Quota buffers;
@@ -116,18 +99,14 @@ public final class MaskedJoins implements MaskedExchange {
     @Override
     public CompletableFuture<AdditiveShare> multiply(
             Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
-        ProductAssignment assignment = ProductAssignment.of(purpose, deal, work);
-        long bytes = buffersOf(assignment);
+        Assignment assignment = ProductAssignment.of(purpose, deal, work);
+        long bytes = assignment.bufferBytes();
         if (bytes > WorkMemory.LARGEST_MASKED_PRODUCT) {
             return CompletableFuture.failedFuture(Declined.because(Refusal.TOO_LARGE));
         }
         Optional<Runnable> cursors;
         try {
-            // A host has two at once.
-            cursors = here.site()
-                    .evaluator()
-                    .roomForCursors(
-                            2 * BufferNeeds.mostBytesOfCursor(assignment.side().roots()));
+            cursors = here.site().evaluator().roomForCursors(assignment.cursorBytes());
         } catch (Declined tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }
@@ -156,12 +135,12 @@ public final class MaskedJoins implements MaskedExchange {
         here.connector().close();
     }
 
-    private AdditiveShare run(ProductAssignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
+    private AdditiveShare run(Assignment assignment, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
         try (Pin pin = here.site()
                 .store()
                 .pin(assignment.purpose().version())
                 .orElseThrow(() -> Declined.because(Refusal.VERSION_GONE))) {
-            Exchange exchange = new Exchange(here, assignment, pin.snapshot());
+            Protocol exchange = assignment.begin(here, pin.snapshot());
             Thread worker = Thread.currentThread();
             Thread watch = Thread.ofVirtual().name("masked-watch").start(() -> watch(exchange, worker, wanted));
             try {
@@ -178,7 +157,7 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     /** A coordinator calls a try off if its job has ended, or if the peer has no room yet. Neither is a fault of the link. */
-    private static void logEnd(ProductAssignment assignment, boolean wanted, Exception cause) {
+    private static void logEnd(Assignment assignment, boolean wanted, Exception cause) {
         JobId job = assignment.stamp().attempt().job();
         if (wanted) {
             LOG.info("job {}: the masked product with {} broke off: {}", job, assignment.peer(), cause.toString());
@@ -188,7 +167,7 @@ public final class MaskedJoins implements MaskedExchange {
     }
 
     /** A thread that waits on a socket sees nothing else, so another looks out for it. */
-    private void watch(Exchange exchange, Thread worker, BooleanSupplier wanted) {
+    private void watch(Protocol exchange, Thread worker, BooleanSupplier wanted) {
         try {
             while (true) {
                 Thread.sleep(ROUNDS);
@@ -200,25 +179,5 @@ public final class MaskedJoins implements MaskedExchange {
         } catch (InterruptedException over) {
             Thread.currentThread().interrupt();
         }
-    }
-
-    /** Each of the two passes has a tile of rows for every node of the operand, and its factors padded to a panel's width. */
-    private static long buffersOf(ProductAssignment assignment) {
-        List<RowExpr> nodes = RowExpr.inputsFirst(assignment.side().roots());
-        long columns = nodes.stream().mapToLong(RowExpr::cols).sum();
-        long widest = nodes.stream().mapToLong(RowExpr::cols).max().orElse(0);
-        long weights = nodes.stream()
-                .filter(node -> node.op().unperturbed() instanceof RowOp.Product)
-                .mapToLong(node -> (widest + node.input(0).cols()) * node.cols())
-                .sum();
-        Rules rules = assignment.rules();
-        MaskedProductShape shape = assignment.shape();
-        long cells = (long) BLOCKS_HELD * MaskedProductShape.BLOCK_CELLS
-                + (long) PRODUCTS_HELD * shape.callerCols() * shape.hostCols();
-        return 2 * (columns * Tile.ROWS + weights) * Double.BYTES
-                + Variety.mostBytes(rules) * assignment.side().resultRows()
-                + cells * RingMatrix.CELL_BYTES
-                + PeerInput.MOST_BYTES
-                + (long) SUPPLIES_HELD * assignment.suppliesBytes();
     }
 }

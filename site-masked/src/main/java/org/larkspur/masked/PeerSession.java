@@ -39,20 +39,21 @@ final class PeerSession implements JointGate.Peer {
     private final PeerConnection line;
     private final BoundaryLog log;
     private final PolicyFile policy;
-    private final ProductAssignment assignment;
+    private final Consent consent;
     private final Purpose purpose;
     private final Optional<Lineage> side;
     private final boolean calls;
     private boolean finished;
 
-    PeerSession(PeerConnection line, BoundaryLog log, PolicyFile policy, ProductAssignment assignment) {
+    /** @param calls whether this site dialled, and so speaks first */
+    PeerSession(PeerConnection line, BoundaryLog log, PolicyFile policy, Consent consent, boolean calls) {
         this.line = line;
         this.log = log;
         this.policy = policy;
-        this.assignment = assignment;
-        this.purpose = assignment.purpose();
-        this.side = Optional.of(assignment.side().lineage());
-        this.calls = assignment.calls();
+        this.consent = consent;
+        this.purpose = consent.purpose();
+        this.side = Optional.of(consent.lineage());
+        this.calls = calls;
     }
 
     @Override
@@ -170,7 +171,7 @@ final class PeerSession implements JointGate.Peer {
     }
 
     private void requireConsent() {
-        Optional<Refusal> objection = assignment.objectionUnder(policy.current());
+        Optional<Refusal> objection = consent.objectionUnder(policy.current());
         if (objection.isPresent()) {
             throw Declined.because(objection.get());
         }
