@@ -169,7 +169,7 @@ public final class Certificate {
                 batches.mass(col) - leading,
                 Math.max(batches.massBeyond(col, rules.leadingRows()), sample.massBeyond(col, rules.leadingRows())));
         return twoLargest >= Lanes.FAINT
-                && !Rules.dominated(margin * twoLargest, batches.mass(col) - noise)
+                && !rules.dominated(margin * twoLargest, batches.mass(col) - noise)
                 && !rules.concentrated(margin * leading, rest - noise, rows);
     }
 

@@ -82,7 +82,7 @@ public final class CurvatureAudit {
     /** @param mostOf bounds the sum of any so many terms */
     private boolean isSpread(double mass, IntToDoubleFunction mostOf) {
         double leading = mostOf.applyAsDouble(rules.leadingRows());
-        return !Rules.dominated(mostOf.applyAsDouble(2), mass)
+        return !rules.dominated(mostOf.applyAsDouble(2), mass)
                 && !rules.concentrated(leading, mass - leading, Long.MAX_VALUE);
     }
 

@@ -96,7 +96,7 @@ public final class PathCertificate {
         double leading = bounds.mostOf(place, rules.leadingRows());
         return hasNoTerms(bounds, place)
                 || (Double.isFinite(leading)
-                        && !Rules.dominated(bounds.mostOf(place, 2), bounds.leastWithout(place, 0))
+                        && !rules.dominated(bounds.mostOf(place, 2), bounds.leastWithout(place, 0))
                         && (isRest(bounds.leastWithout(place, rules.leadingRows()), leading)
                                 || isRest(restOfWitnesses(place, bounds.origin(place)), leading)));
     }
@@ -117,7 +117,7 @@ public final class PathCertificate {
         CellEvidence most = tallies.mostLoss;
         if (most.contributing() == 0
                 || (most.finite()
-                        && !Rules.dominated(most.twoLargest(), least.mass())
+                        && !rules.dominated(most.twoLargest(), least.mass())
                         && isRest(least.rest(), most.leading()))) {
             IntStream.range(0, points)
                     .forEach(point ->

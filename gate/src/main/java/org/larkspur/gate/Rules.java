@@ -8,23 +8,41 @@ import org.larkspur.algebra.fragment.Refusal;
  * of the cohort.
  *
  * @param threshold the fewest rows that may be told apart from the rest
+ * @param rowsPerPerson no person has more of the rows than this. The threshold allows for that already
  */
-public record Rules(int threshold) {
+public record Rules(int threshold, int rowsPerPerson) {
     /** Rule 4: the share of a cell's magnitude that its two largest terms must stay under. */
     public static final double DOMINANT_SHARE = 0.9;
 
     /** Rule 4: what the other terms must add up to, as a share of the {@link #leadingRows} largest. */
     public static final double LEAST_REST = 0x1p-10;
 
+    /** Where each row is another person's. */
+    public Rules(int threshold) {
+        this(threshold, 1);
+    }
+
+    /** The same rules, for people who have up to so many rows each. */
+    public Rules forPeopleWith(int rows) {
+        return new Rules(Math.clamp((long) threshold * rows, 0, Integer.MAX_VALUE), rowsPerPerson * rows);
+    }
+
+    public Rules stricterOf(Rules other) {
+        return new Rules(Math.max(threshold, other.threshold), Math.max(rowsPerPerson, other.rowsPerPerson));
+    }
+
     /** Whether so many rows are some, but too few to hide among. */
     public boolean few(long rows) {
         return rows > 0 && rows < threshold;
     }
 
-    /** Rule 4, given the two largest magnitudes added together, and the sum of all the magnitudes. */
-    public static boolean dominated(double twoLargest, double mass) {
+    /**
+     * Rule 4, given the two largest magnitudes added together, and the sum of all the magnitudes. Two people may have several such rows
+     * each.
+     */
+    public boolean dominated(double twoLargest, double mass) {
         // A mass that has overflowed is only known to be at least the largest double.
-        return twoLargest > 0 && !(twoLargest < DOMINANT_SHARE * Math.min(mass, Double.MAX_VALUE));
+        return twoLargest > 0 && !(rowsPerPerson * twoLargest < DOMINANT_SHARE * Math.min(mass, Double.MAX_VALUE));
     }
 
     /** The most rows that are still too few. */

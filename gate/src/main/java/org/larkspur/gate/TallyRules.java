@@ -24,7 +24,7 @@ record TallyRules(Rules rules) {
     /** Rule 4 alone, given the tally of all the terms. */
     boolean spread(TermSummary all) {
         int leading = rules.leadingRows();
-        return !Rules.dominated(all.twoLargest(), all.mass())
+        return !rules.dominated(all.twoLargest(), all.mass())
                 && !rules.concentrated(all.largest(leading), all.massBeyond(leading), all.contributing());
     }
 
@@ -53,7 +53,7 @@ record TallyRules(Rules rules) {
         int count = rules.leadingRows();
         double leading = SLACK * Math.min(count * twoLargest / 2, seen.largest(count) + count * unseenPeak);
         return top > 0
-                && !Rules.dominated(top, top + rest)
+                && !rules.dominated(top, top + rest)
                 && !rules.concentrated(leading, Math.max(seen.massBeyond(count), mass - leading), Long.MAX_VALUE);
     }
 

@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 class RulesTest {
     @Test
     void anOverflowingMassHidesNoDominantRows() {
-        assertThat(Rules.dominated(0.99 * Double.MAX_VALUE, Double.POSITIVE_INFINITY))
+        assertThat(new Rules(50).dominated(0.99 * Double.MAX_VALUE, Double.POSITIVE_INFINITY))
                 .isTrue();
-        assertThat(Rules.dominated(0.5 * Double.MAX_VALUE, Double.POSITIVE_INFINITY))
+        assertThat(new Rules(50).dominated(0.5 * Double.MAX_VALUE, Double.POSITIVE_INFINITY))
                 .isFalse();
     }
 }

@@ -1,6 +1,7 @@
 package org.larkspur.ingest;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.larkspur.algebra.catalog.Schema;
 final class DecodedRows implements RowSource {
     private final FormatReader reader;
     private final Schema schema;
+    private final String borrower;
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
     private final boolean hasKinds;
@@ -30,7 +32,9 @@ final class DecodedRows implements RowSource {
     DecodedRows(FormatReader reader, SchemaFile agreed) throws ImportException {
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
-        this.skip = agreed.skip();
+        this.borrower = agreed.borrower();
+        this.skip = Stream.concat(agreed.skip().stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
+                .toList();
         this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
@@ -41,12 +45,12 @@ final class DecodedRows implements RowSource {
 
     @Override
     public List<String> columns() {
-        return schema.names();
+        return schema().names();
     }
 
     @Override
     public Schema schema() {
-        return schema;
+        return borrower.isEmpty() ? schema : BorrowerColumns.after(schema);
     }
 
     @Override
@@ -56,7 +60,7 @@ final class DecodedRows implements RowSource {
 
     @Override
     public Map<String, String> currencies() throws IOException {
-        return CurrencyNames.among(survey().units(), reader.durations(), columns());
+        return CurrencyNames.among(survey().units(), reader.durations(), schema.names());
     }
 
     @Override
@@ -68,7 +72,7 @@ final class DecodedRows implements RowSource {
 
     @Override
     public void sendTo(Sink sink) throws IOException {
-        Map<String, Format> formats = survey().byColumn(columns());
+        Map<String, Format> formats = survey().byColumn(schema.names());
         if (reader.format().dayZero() != null
                 && schema.columns().stream().noneMatch(column -> column.kind() == Column.Kind.DATE)) {
             throw new ImportException(
@@ -78,8 +82,9 @@ final class DecodedRows implements RowSource {
 
         long[] rows = {0};
         reader.read(
-                schema.columns().stream()
-                        .map(column -> fieldOf(column, formats.get(column.name())))
+                Stream.concat(
+                                schema.columns().stream().map(column -> fieldOf(column, formats.get(column.name()))),
+                                borrower.isEmpty() ? Stream.empty() : BorrowerColumns.fields(borrower, reader).stream())
                         .toList(),
                 (key, cells, from) -> {
                     rows[0]++;
@@ -109,6 +114,11 @@ final class DecodedRows implements RowSource {
                             .collect(Collectors.toSet()));
         });
         return absent;
+    }
+
+    /** See {@link SourceFiles#onePerBorrower}. */
+    RowSource onePerBorrower(Path scratch) throws IOException {
+        return borrower.isEmpty() ? this : new OnePerBorrower(this, reader, borrower, scratch);
     }
 
     private FormatSurvey survey() throws IOException {

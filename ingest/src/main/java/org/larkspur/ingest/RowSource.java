@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Schema;
 
 /** A dataset's rows, in any order. They may be asked for more than once. */
@@ -44,6 +45,37 @@ public interface RowSource {
     }
 
     void sendTo(Sink sink) throws IOException;
+
+    interface Sender {
+        void sendTo(Sink sink) throws IOException;
+    }
+
+    static RowSource of(Schema schema, Sender rows) {
+        return new RowSource() {
+            @Override
+            public List<String> columns() {
+                return schema.names();
+            }
+
+            @Override
+            public Schema schema() {
+                return schema;
+            }
+
+            @Override
+            public void sendTo(Sink sink) throws IOException {
+                rows.sendTo(sink);
+            }
+        };
+    }
+
+    /** Rows of so many cells, whose columns need no names. */
+    static RowSource of(int width, Sender rows) {
+        return of(
+                Schema.numeric(
+                        IntStream.range(0, width).mapToObj(Integer::toString).toList()),
+                rows);
+    }
 
     interface Sink {
         /** Takes the row that starts at {@code cells[from]}. The array is the caller's again once this returns. */

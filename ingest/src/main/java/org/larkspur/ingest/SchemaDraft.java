@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Currencies;
 
@@ -62,9 +63,16 @@ public final class SchemaDraft {
             // One site's KEY is the key if another's is spelt so, whichever comes first.
             open(files, given, Set.of(RowSource.KEY));
         }
+        String borrower = readers.values().stream()
+                .flatMap(reader -> reader.columns().stream())
+                .filter(name -> name.equalsIgnoreCase(BorrowerColumns.USUAL_NAME) && !skip.contains(name))
+                .findFirst()
+                .orElse("");
+        List<String> unread = Stream.concat(skip.stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
+                .toList();
         for (Path file : files) {
             try {
-                tallyText(file, skip);
+                tallyText(file, unread);
             } catch (ImportException e) {
                 throw e.in(file);
             }
@@ -109,7 +117,10 @@ public final class SchemaDraft {
         Map<Path, SchemaFile> drafts = new LinkedHashMap<>();
         for (Path file : files) {
             try {
-                drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds, skip)));
+                drafts.put(
+                        file,
+                        new SchemaFile(
+                                columns, skip, rare.get(file), List.of(), formatOf(file, kinds, unread), borrower));
             } catch (ImportException e) {
                 throw e.in(file);
             }

@@ -36,6 +36,7 @@ import org.larkspur.algebra.catalog.Schema;
  * @param rare for each text column, the values that this site counts as {@link #OTHER}; they never leave it
  * @param usualOrder where there is no schema, the order to keep if the file has just these columns
  * @param format how this site writes the file
+ * @param borrower the column that names each row's borrower, which is stored as {@link BorrowerColumns}; empty if there is none
  */
 public record SchemaFile(
         List<Column> columns,
@@ -44,7 +45,9 @@ public record SchemaFile(
         List<String> usualOrder,
 
         @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoFormat.class)
-        Format format) {
+        Format format,
+
+        String borrower) {
     public static final SchemaFile NONE = new SchemaFile(List.of(), List.of(), Map.of(), List.of());
 
     /** The level that stands for all those too rare to be named. */
@@ -79,7 +82,7 @@ public record SchemaFile(
     }
 
     public SchemaFile(List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
-        this(columns, skip, rare, usualOrder, Format.NONE);
+        this(columns, skip, rare, usualOrder, Format.NONE, "");
     }
 
     public SchemaFile {
@@ -88,6 +91,10 @@ public record SchemaFile(
         skip = skip == null ? List.of() : List.copyOf(skip);
         rare = rare == null ? Map.of() : rare;
         usualOrder = usualOrder == null ? List.of() : usualOrder;
+        borrower = borrower == null || borrower.equals(RowSource.KEY) ? "" : borrower;
+        if (skip.contains(borrower) || columns.stream().map(Column::name).anyMatch(borrower::equals)) {
+            throw new IllegalArgumentException("the column under 'borrower' must not be under 'columns' or 'skip' too");
+        }
         if (columns.stream()
                         .map(Column::name)
                         .filter(name -> !name.equals(RowSource.KEY))
@@ -100,7 +107,7 @@ public record SchemaFile(
 
     /** For the version after one whose columns were these. */
     public SchemaFile keepingOrder(List<String> names) {
-        return columns.isEmpty() ? new SchemaFile(columns, skip, rare, names, format) : this;
+        return columns.isEmpty() ? new SchemaFile(columns, skip, rare, names, format, borrower) : this;
     }
 
     /** What a folder says of a dataset, with the fallback's in place of any file that it lacks. */
@@ -132,7 +139,7 @@ public record SchemaFile(
     /** Writes the files that {@link #in} reads, and returns them. */
     public List<Path> saveIn(Path folder, String dataset) throws IOException {
         List<Path> written = new ArrayList<>();
-        if (!columns.isEmpty() || !skip.isEmpty()) {
+        if (!columns.isEmpty() || !skip.isEmpty() || !borrower.isEmpty()) {
             written.add(Files.write(
                     folder.resolve(dataset + SHARED),
                     withRare(Map.of()).withFormat(Format.NONE).json()));
@@ -162,6 +169,9 @@ public record SchemaFile(
                 .filter(column -> column.kind() != Column.Kind.NUMBER)
                 .forEach(column -> lines.add(column.name() + ": " + column.kind() + levelsOf(column)));
         lines.add("columns of numbers: " + (columns.size() - lines.size()));
+        if (!borrower.isEmpty()) {
+            lines.add("borrowers, which no script can read: " + borrower);
+        }
         if (!skip.isEmpty()) {
             lines.add("skipped: " + String.join(", ", skip));
         }
@@ -181,7 +191,7 @@ public record SchemaFile(
     }
 
     SchemaFile withRare(Map<String, Set<String>> values) {
-        return new SchemaFile(columns, skip, values, usualOrder, format);
+        return new SchemaFile(columns, skip, values, usualOrder, format, borrower);
     }
 
     /** Forgets these rare values, but for {@link #ANY} and those like NA, which say how to read a file and are no borrower's own. */
@@ -199,7 +209,7 @@ public record SchemaFile(
     }
 
     public SchemaFile withFormat(Format own) {
-        return new SchemaFile(columns, skip, rare, usualOrder, own);
+        return new SchemaFile(columns, skip, rare, usualOrder, own, borrower);
     }
 
     public SchemaFile withDecimalComma() {
@@ -211,6 +221,7 @@ public record SchemaFile(
         return new ColumnNames(Stream.of(
                         columns.stream().map(Column::name).toList(),
                         usualOrder,
+                        borrower.isEmpty() ? List.<String>of() : List.of(borrower),
                         columns.isEmpty() && usualOrder.isEmpty() ? List.<String>of() : skip)
                 .flatMap(List::stream)
                 .toList());
@@ -224,8 +235,11 @@ public record SchemaFile(
         List<String> listed = columns.isEmpty()
                 ? usualOrder
                 : columns.stream().map(Column::name).toList();
+        if (!borrower.isEmpty()) {
+            requireAll(List.of(borrower), header, "column '%s', which the schema names under 'borrower', is missing");
+        }
         List<String> found = header.stream()
-                .filter(name -> !skip.contains(name))
+                .filter(name -> !skip.contains(name) && !name.equals(borrower))
                 .filter(name -> !optional.contains(name) || listed.isEmpty() || listed.contains(name))
                 .toList();
         if (columns.isEmpty()) {

@@ -130,6 +130,15 @@ public final class SourceFiles {
         return new DecodedRows(reader, agreed);
     }
 
+    /**
+     * The same, for a dataset that is to be linked.
+     *
+     * @throws ImportException with the line, if a borrower has a second row
+     */
+    public static RowSource onePerBorrower(Path source, SchemaFile agreed, Path scratch) throws IOException {
+        return ((DecodedRows) open(source, agreed)).onePerBorrower(scratch);
+    }
+
     /** Starts to load what will read this source, if that takes long. */
     public static void expect(Path source) {
         Thread.ofPlatform().daemon().start(() -> {

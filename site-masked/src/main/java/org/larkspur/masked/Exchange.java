@@ -100,15 +100,17 @@ final class Exchange implements Protocol {
         if (assignment.deal().getFirstRow() != 0 || shape.rows() != own.rows()) {
             throw Declined.because(Refusal.MALFORMED);
         }
+        Rules rules = RangeAdmission.forPeopleOf(snapshot, base(), ownRules);
         PeerSession peer = converse(
                 here.connector().dial(assignment.peer(), assignment.deal().getConnectMillis()));
         peer.tell(
                 Release.OWN_OPT_IN,
-                optIn().setKeysHigh(own.keys().high())
+                optIn(rules)
+                        .setKeysHigh(own.keys().high())
                         .setKeysLow(own.keys().low())
                         .build());
         peer.keepAlive();
-        return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), ownRules, gate);
+        return multiply(peer, peer.hear(PeerWire.OptIn.getDefaultInstance()), rules, gate);
     }
 
     private AdditiveShare host(CompletableFuture<Verdict> gate) throws IOException, InterruptedException {
@@ -116,7 +118,7 @@ final class Exchange implements Protocol {
                 .await(assignment.peer(), optIn().getStamp(), assignment.deal().getConnectMillis());
         PeerSession peer = converse(call.connection());
         Rules rules = RangeAdmission.admit(here, snapshot, base(), assignment.deal(), call.optIn(), ownRules);
-        peer.tell(Release.OWN_OPT_IN, optIn().build());
+        peer.tell(Release.OWN_OPT_IN, optIn(rules).build());
         peer.keepAlive();
         return multiply(peer, call.optIn(), rules, gate);
     }
@@ -183,12 +185,15 @@ final class Exchange implements Protocol {
 
     /** The stricter of the two policies binds both. */
     private Rules agreedRules(PeerWire.OptIn theirs, Rules own) {
-        PeerWire.OptIn.Builder terms =
-                theirs.toBuilder().clearKeysHigh().clearKeysLow().setThreshold(ownRules.threshold());
+        PeerWire.OptIn.Builder terms = theirs.toBuilder()
+                .clearKeysHigh()
+                .clearKeysLow()
+                .clearRowsPerPerson()
+                .setThreshold(ownRules.threshold());
         if (!terms.build().equals(optIn().build())) {
             throw Declined.because(Refusal.MALFORMED);
         }
-        return new Rules(Math.max(own.threshold(), theirs.getThreshold()));
+        return own.stricterOf(new Rules(theirs.getThreshold(), theirs.getRowsPerPerson()));
     }
 
     private Masks agreePad(PeerSession peer) throws IOException, InterruptedException {
@@ -215,6 +220,10 @@ final class Exchange implements Protocol {
         opened.listen();
         line = Optional.of(opened);
         return new PeerSession(opened, here.site().log(), here.site().policy(), assignment, assignment.calls());
+    }
+
+    private PeerWire.OptIn.Builder optIn(Rules rules) {
+        return optIn().setThreshold(rules.threshold()).setRowsPerPerson(rules.rowsPerPerson());
     }
 
     private PeerWire.OptIn.Builder optIn() {

@@ -2,6 +2,7 @@ package org.larkspur.masked;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,8 @@ public final class MaskedJoins implements MaskedExchange {
     private final ExchangeContext here;
     private final Quota buffers;
     private final Scheduler.Repetition ticking;
+    private final LinkHost linkHost;
+    private final List<LinkCalls> linkCalls;
     private volatile boolean closed;
 
     public static final class Provider implements MaskedExchange.Provider {
@@ -55,6 +58,12 @@ public final class MaskedJoins implements MaskedExchange {
                 new ExchangeContext(site, new PeerConnector(site, clock), throttle, new DealerOrders(), served, clock);
         this.buffers = site.evaluator().workMemory().maskedProducts;
         this.ticking = scheduler.every(AwakeClock.TICK, clock::tick);
+        this.linkHost = new LinkHost(here);
+        here.connector().giveLinksTo(linkHost::answer);
+        this.linkCalls = site.partners().keySet().stream()
+                .filter(_ -> !here.connector().listens())
+                .map(partner -> new LinkCalls(here, partner))
+                .toList();
     }
 
     @Override
@@ -132,6 +141,8 @@ public final class MaskedJoins implements MaskedExchange {
     public void close() {
         closed = true;
         ticking.cancel();
+        linkHost.close();
+        linkCalls.forEach(LinkCalls::close);
         here.connector().close();
     }
 

@@ -12,10 +12,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
+import org.larkspur.protocol.LinkWire;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.link.AwakeClock;
@@ -52,6 +54,8 @@ final class PeerConnector implements AutoCloseable {
 
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
+    private volatile BiConsumer<PeerConnection, LinkWire.Offer> lenders = (connection, _) -> connection.close();
+
     PeerConnector(MaskedExchange.Site site, AwakeClock clock) throws IOException {
         this.clock = clock;
         SiteId self = site.id();
@@ -63,6 +67,11 @@ final class PeerConnector implements AutoCloseable {
             port.get().bind(resolved(partners.get(self)), MOST_HANDSHAKES);
             FatalErrors.essential("masked-port").start(() -> answerUntilClosed(port.get()));
         }
+    }
+
+    /** Such calls belong to no job. The host must not block, and closes the connection. */
+    void giveLinksTo(BiConsumer<PeerConnection, LinkWire.Offer> host) {
+        lenders = host;
     }
 
     boolean listens() {
@@ -157,8 +166,8 @@ final class PeerConnector implements AutoCloseable {
     }
 
     private boolean handOver(PeerConnection connection, Socket socket) throws IOException, InterruptedException {
-        if (!policy.current().exchangesWith(connection.peer())) {
-            throw new IOException("the policy does not allow masked exchange with " + connection.peer());
+        if (policy.current().links().isEmpty()) {
+            requireExchangeWith(connection.peer());
         }
         Semaphore calls = handshakes.computeIfAbsent(connection.peer(), _ -> new Semaphore(MOST_HANDSHAKES));
         if (!calls.tryAcquire()) {
@@ -168,9 +177,20 @@ final class PeerConnector implements AutoCloseable {
             Call call =
                     new Call(connection, connection.readFrame(PeerWire.OptIn.getDefaultInstance(), MOST_OPT_IN_BYTES));
             socket.setSoTimeout(0);
+            if (call.optIn().hasLink()) {
+                lenders.accept(connection, call.optIn().getLink());
+                return true;
+            }
+            requireExchangeWith(connection.peer());
             return hold(new CallKey(connection.peer(), call.optIn().getStamp()), call);
         } finally {
             calls.release();
+        }
+    }
+
+    private void requireExchangeWith(SiteId peer) throws IOException {
+        if (!policy.current().exchangesWith(peer)) {
+            throw new IOException("the policy does not allow masked exchange with " + peer);
         }
     }
 

@@ -1,8 +1,11 @@
 package org.larkspur.masked;
 
 import java.io.IOException;
+import java.util.List;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
 import org.larkspur.protocol.PeerWire;
@@ -15,7 +18,8 @@ final class RangeAdmission {
     private RangeAdmission() {}
 
     /**
-     * Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row.
+     * Equal digests mean equal sets of keys. Both sites hold their rows in key order, so row meets row. A linked range was judged when it
+     * was published, and only the whole of it is served, to its own lender.
      *
      * @return the rules under which the host must certify its side
      * @throws Declined if the keys differ, or the range may not be served
@@ -26,6 +30,9 @@ final class RangeAdmission {
         long first = deal.getFirstRow();
         long rows = deal.getRows();
         KeyDigest theirs = new KeyDigest(callers.getKeysHigh(), callers.getKeysLow());
+        if (base.holding().isLinked() && callers.getRows() == rows) {
+            return forPeopleOf(linkedRows(snapshot, base.holding(), deal, theirs), base, own);
+        }
         if (callers.getRows() != rows
                 || rows > base.rows() - first
                 || !theirs.equals(here.site()
@@ -41,6 +48,25 @@ final class RangeAdmission {
         } catch (IOException e) {
             throw new IOException("the record of served ranges under mark_dir cannot be read or written: " + e, e);
         }
-        return own;
+        return forPeopleOf(snapshot, base, own);
+    }
+
+    /** The rules under which a site must certify its side, on all the rows of this table. */
+    static Rules forPeopleOf(Snapshot snapshot, Table base, Rules own) {
+        return own.forPeopleWith(snapshot.rowsPerPerson(List.of(base.holding().dataset())));
+    }
+
+    /** The snapshot that has just the range's rows. A partner that follows the same lenders meets all of them. */
+    private static Snapshot linkedRows(Snapshot snapshot, Holding linked, Wire.Deal deal, KeyDigest theirs) {
+        if (deal.getFirstRow() == 0 && deal.getRows() == linked.rows() && theirs.equals(linked.keys())) {
+            return snapshot;
+        }
+        SiteId caller = new SiteId(deal.getPeer());
+        return linked.linkOf(caller)
+                .filter(range -> range.firstRow() == deal.getFirstRow()
+                        && range.rows() == deal.getRows()
+                        && range.keys().equals(theirs))
+                .map(_ -> snapshot.byLender().get(caller))
+                .orElseThrow(() -> Declined.because(Refusal.DIFFERENT_KEYS));
     }
 }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.id.DatasetName;
@@ -28,11 +29,13 @@ public final class Catalog {
     private final Set<SiteId> needApprovals;
     private final Map<DatasetName, Withheld> withheld = new HashMap<>();
 
+    private final List<LinkState> links;
     private final Consumer<DatasetName> onLookup;
 
     private Catalog(Catalog same, Consumer<DatasetName> onLookup) {
         maps.putAll(same.maps);
         withheld.putAll(same.withheld);
+        links = same.links;
         optIns = same.optIns;
         needApprovals = same.needApprovals;
         this.onLookup = onLookup;
@@ -43,17 +46,20 @@ public final class Catalog {
     }
 
     public Catalog(Collection<Holding> holdings, Map<SiteId, MaskedTerms> optIns) {
-        this(holdings, List.of(), optIns, Set.of());
+        this(holdings, List.of(), List.of(), optIns, Set.of());
     }
 
-    /** A dataset that one site withholds has no map, whatever the others tell of it. */
+    /** A dataset that one site withholds has no map, whatever the others tell of it. Nor has one that lacks a lender's range. */
     public Catalog(
             Collection<Holding> holdings,
             Collection<Withheld> withheld,
+            List<LinkState> links,
             Map<SiteId, MaskedTerms> optIns,
             Set<SiteId> needApprovals) {
         this.needApprovals = Set.copyOf(needApprovals);
-        withheld.forEach(part -> this.withheld.putIfAbsent(part.dataset(), part));
+        this.links = List.copyOf(links);
+        Stream.concat(links.stream().flatMap(link -> link.obstacle().stream()), withheld.stream())
+                .forEach(part -> this.withheld.putIfAbsent(part.dataset(), part));
         this.optIns = Map.copyOf(optIns);
         onLookup = _ -> {};
         holdings.stream()
@@ -65,6 +71,10 @@ public final class Catalog {
     /** The same catalog, which reports each name that {@link #map} is asked for, known or not. */
     public Catalog reportingTo(Consumer<DatasetName> lookups) {
         return new Catalog(this, lookups);
+    }
+
+    public List<LinkState> links() {
+        return links;
     }
 
     /** The sites that opt in to masked exchange. */

@@ -80,7 +80,30 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
     /** Whether the two datasets describe the same borrowers, wherever they are held. */
     public boolean hasKeysOf(FederationMap other) {
         return dataset.equals(other.dataset)
-                || (hasKeys() && rows() == other.rows() && (liesWith(other) || keys().equals(other.keys())));
+                || (hasKeys()
+                        && rows() == other.rows()
+                        && (liesWith(other) || keys().equals(other.keys()) || follows(other) || other.follows(this)));
+    }
+
+    /** Whether one site holds it, with a linked range for each of the other's holdings. */
+    private boolean follows(FederationMap other) {
+        Holding host = holdings.getFirst();
+        return holdings.size() == 1
+                && host.links().size() == other.holdings.size()
+                && other.holdings.stream()
+                        .allMatch(lender -> host.linkOf(lender.site())
+                                .filter(range -> range.keys().equals(lender.keys()))
+                                .isPresent());
+    }
+
+    /** For a dataset at one site: where the rows of each of another dataset's holdings lie in it. The two must have the same keys. */
+    public List<Alignment> alignmentsOf(FederationMap callers) {
+        boolean linked = follows(callers);
+        return callers.holdings.stream()
+                .<Alignment>map(caller -> linked
+                        ? holdings.getFirst().linkOf(caller.site()).orElseThrow()
+                        : new Alignment.ByKeys(caller.site(), callers.firstRowAt(caller.site()), caller.rows()))
+                .toList();
     }
 
     /** Whether each borrower's rows of the two datasets are at one site. */

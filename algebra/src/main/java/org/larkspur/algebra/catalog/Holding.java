@@ -2,8 +2,13 @@ package org.larkspur.algebra.catalog;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
@@ -14,6 +19,7 @@ import org.larkspur.algebra.id.SiteId;
  *     no keys
  * @param meanKeyRest what a double cannot hold of that, which for keys of 16 digits or more may be all that two sites differ in
  * @param currencies by column, for those whose currency the site knows
+ * @param links if the dataset is linked, the lenders' ranges that make it up, in order
  */
 public record Holding(
         SiteId site,
@@ -23,9 +29,24 @@ public record Holding(
         double meanKey,
         long meanKeyRest,
         KeyDigest keys,
-        Map<String, String> currencies) {
+        Map<String, String> currencies,
+        List<Alignment.Linked> links) {
     public Holding {
         currencies = Map.copyOf(currencies);
+        links = List.copyOf(links);
+    }
+
+    /** For a dataset that is not linked. */
+    public Holding(
+            SiteId site,
+            DatasetName dataset,
+            Schema schema,
+            long rows,
+            double meanKey,
+            long meanKeyRest,
+            KeyDigest keys,
+            Map<String, String> currencies) {
+        this(site, dataset, schema, rows, meanKey, meanKeyRest, keys, currencies, List.of());
     }
 
     /** For a mean key that is a double. */
@@ -53,6 +74,52 @@ public record Holding(
         return BigDecimal.valueOf(meanKey)
                 .subtract(new BigDecimal((double) meanKey))
                 .longValueExact();
+    }
+
+    public Holding withSchema(Schema other) {
+        return new Holding(site, dataset, other, rows, meanKey, meanKeyRest, keys, currencies, links);
+    }
+
+    /**
+     * The same columns, with these ranges one after another for its rows. Two linked datasets have the same keys only if they follow the
+     * same lenders at the same versions.
+     */
+    public Holding linkedTo(List<Alignment.Linked> ranges) {
+        List<Alignment.Linked> placed = new ArrayList<>();
+        long first = 0;
+        KeyDigest sum = KeyDigest.EMPTY;
+        for (Alignment.Linked range : ranges) {
+            placed.add(new Alignment.Linked(
+                    range.caller(),
+                    first,
+                    range.rows(),
+                    range.follows(),
+                    range.keys(),
+                    range.version(),
+                    range.content()));
+            first += range.rows();
+            String name = Sha256.hex(range.caller() + " " + range.version() + " " + range.follows());
+            sum = sum.plus(range.keys())
+                    .plus(new KeyDigest(
+                            HexFormat.fromHexDigitsToLong(name, 0, 16), HexFormat.fromHexDigitsToLong(name, 16, 32)));
+        }
+        return new Holding(site, dataset, schema, first, 0, 0, sum, currencies, placed);
+    }
+
+    public boolean isLinked() {
+        return !links.isEmpty();
+    }
+
+    /** Whether it has a range for that dataset of that lender's, at that version. */
+    public boolean follows(SiteId lender, DatasetName followed, DataVersion version) {
+        return linkOf(lender)
+                .filter(range ->
+                        range.follows().equals(followed) && range.version().equals(version))
+                .isPresent();
+    }
+
+    public Optional<Alignment.Linked> linkOf(SiteId lender) {
+        return links.stream().filter(range -> range.caller().equals(lender)).findAny();
     }
 
     public boolean hasKeys() {

@@ -89,7 +89,23 @@ public enum Refusal implements Answer {
     KEYS_INTERLEAVE(
             ErrorCode.KEY_MISMATCH,
             "a lender's keys are not one unbroken range of the partner's, since the lenders' keys interleave",
-            "Have each lender add an offset of its own to its keys, such as 10^12 times its number, and have the partner publish under the new keys. Work that needs no masked product runs as it is."),
+            "Have the datasets linked: the partner's policy names its dataset under \"links\", and each lender's names the partner under \"shares_borrowers_with\". Work that needs no masked product runs as it is."),
+    BORROWERS_NOT_SHARED(
+            ErrorCode.KEY_MISMATCH,
+            "the partner's dataset has no rows for this lender's, since the lender does not share its borrowers with that partner",
+            "Ask the lender's owner to name the partner under \"shares_borrowers_with\" in its policy, or leave the lender out of the job."),
+    LINK_PENDING(
+            ErrorCode.KEY_MISMATCH,
+            "the partner's dataset is not yet linked with this lender's latest rows",
+            "The two sites link by themselves once both are up. Try again shortly, or leave the lender out of the job."),
+    LINK_REFUSED(
+            ErrorCode.KEY_MISMATCH,
+            "the partner's dataset cannot be linked with this lender's latest rows",
+            "The two sites' logs tell their owners why. Most often the link would add or drop only a few people, and it is made once either site has published more. Until then, leave the lender out of the job."),
+    NOT_LINKED(
+            ErrorCode.KEY_MISMATCH,
+            "the dataset has a row for each of the lenders' rows, and none of the job's lenders is linked with it",
+            "Name some lenders in the job too. Each must name this site under \"shares_borrowers_with\" in its policy."),
     DUPLICATE_KEY(
             ErrorCode.KEY_MISMATCH,
             "two rows of a dataset have the same key",

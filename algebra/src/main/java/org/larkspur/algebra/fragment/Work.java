@@ -3,6 +3,7 @@ package org.larkspur.algebra.fragment;
 import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.id.DatasetName;
 
 /**
  * One site's part in one round trip. Its fragments share a pass, and each gets an {@link Answer} of its own.
@@ -21,6 +22,14 @@ public record Work(List<Fragment> fragments, Set<Lineage> retained, List<RangeCh
         checks = checks.stream().filter(check -> own.contains(check.fragment())).toList();
         fragments = List.copyOf(fragments);
         retained = Set.copyOf(retained);
+    }
+
+    /** The datasets over whose rows its fragments run. */
+    public List<DatasetName> bases() {
+        return fragments.stream()
+                .map(fragment -> fragment.cohort().base())
+                .distinct()
+                .toList();
     }
 
     public boolean hasCheckOf(Fragment fragment) {

@@ -58,7 +58,19 @@ final class TextReport {
                 Locale.ROOT,
                 "Releases that passed a check of ranges: %,d. Each also told one bit, such as that no row lies on a threshold.",
                 findings.rangesConfirmed());
-        return Stream.concat(policies, findings.rangesConfirmed() > 0 ? Stream.of(ranges) : Stream.empty())
+        Stream<String> borrowers = findings.borrowers().entrySet().stream()
+                .map(peer -> peer.getValue().entrySet().stream()
+                        .map(form -> String.format(
+                                Locale.ROOT, "%,d %s", form.getValue().cells(), form.getKey()))
+                        .collect(Collectors.joining(
+                                ", ",
+                                "Sent to " + peer.getKey() + " for linking: ",
+                                ". That is row-level data, and no aggregate.")));
+        return Stream.of(
+                        policies,
+                        findings.rangesConfirmed() > 0 ? Stream.of(ranges) : Stream.<String>empty(),
+                        borrowers)
+                .flatMap(lines -> lines)
                 .toList();
     }
 

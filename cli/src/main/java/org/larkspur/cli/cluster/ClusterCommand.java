@@ -59,6 +59,7 @@ public final class ClusterCommand extends CommandBase {
         Published published = publication.publish(source, options);
         out().println(site + " now serves version " + published.version() + ".");
         out().println(published.summary());
+        new AwaitLinks(dir.folder()).andReportTo(err());
     }
 
     @Command(description = "Prints the bytes that each site has sent and received, counted on its link, as JSON.")

@@ -70,9 +70,9 @@ record ClusterLayout(
         return cut.stream().filter(nodes()::contains).collect(Collectors.toSet());
     }
 
-    /** The sites that listen for masked exchange. */
+    /** The sites that listen for masked exchange, or for linking. */
     List<String> hosts() {
-        return conditions.maskedJoins() ? partners : List.of();
+        return conditions.maskedJoins() || conditions.linking() ? partners : List.of();
     }
 
     Ports ports() {

@@ -5,11 +5,17 @@ import java.util.Map;
 /**
  * What may differ from one {@code cluster up} to the next.
  *
+ * @param linking whether the partners listen for lenders that link their borrowers, even without masked joins
  * @param workers how many each site has, for the sites that scan on Spark
  */
 public record ClusterSettings(
-        double rttMs, double mbit, long siteMemoryBytes, boolean maskedJoins, Map<String, Integer> workers) {
-    public static final ClusterSettings STAND_IN = new ClusterSettings(80, 1000, 64 << 20, false, Map.of());
+        double rttMs,
+        double mbit,
+        long siteMemoryBytes,
+        boolean maskedJoins,
+        boolean linking,
+        Map<String, Integer> workers) {
+    public static final ClusterSettings STAND_IN = new ClusterSettings(80, 1000, 64 << 20, false, false, Map.of());
 
     public ClusterSettings {
         if (!(rttMs >= 0 && mbit > 0 && siteMemoryBytes > 0)) {

@@ -81,6 +81,8 @@ final class UpCommand extends Subcommand {
                     "Every site's policy, from now on. Default: only the library may read your files, and any script may read generated rows. See docs/local-cluster.md.")
     private Optional<Path> policyFile = Optional.empty();
 
+    private boolean linking;
+
     private static final class Source {
         @Option(
                 names = "--data",
@@ -108,6 +110,7 @@ final class UpCommand extends Subcommand {
                 : Optional.of(new PolicyFile(policyFile.get()).current().movedFrom(policyFile.get()));
         allowMaskedJoins |=
                 policy.filter(terms -> !terms.maskedJoinsWith().isEmpty()).isPresent();
+        linking = policy.filter(terms -> !terms.links().isEmpty()).isPresent();
         Startup startup = new Startup(dir.folder(), err());
         if (startup.exists()) {
             ClusterLayout layout = dir.cluster().layout();
@@ -128,6 +131,7 @@ final class UpCommand extends Subcommand {
                     policy.orElse(source.origin().defaultPolicy()));
             startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
         }
+        new AwaitLinks(dir.folder()).andReportTo(err());
         out().printf(
                         "The cluster is up at %s. Its tokens and nodes are in %s.%n",
                         Manifest.read(dir.folder()).api().getFirst(),
@@ -171,6 +175,7 @@ final class UpCommand extends Subcommand {
                 mbit.orElse(usual.mbit()),
                 siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()),
                 allowMaskedJoins || usual.maskedJoins(),
+                linking || usual.linking(),
                 merged);
     }
 }

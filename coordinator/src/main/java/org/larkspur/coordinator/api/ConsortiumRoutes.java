@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -33,6 +35,25 @@ final class ConsortiumRoutes {
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> durations,
             List<Range> federationMap,
             List<String> sameKeysAs) {}
+
+    private record Listing(
+            List<Dataset> datasets,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Link> links) {}
+
+    /** @param problem what a job gets that includes the lender and reads the dataset, unless they are linked */
+    private record Link(String dataset, String partner, String lender, LinkState.Stage state, String problem) {
+        static Link of(LinkState link) {
+            return new Link(
+                    link.dataset().name(),
+                    link.partner().name(),
+                    link.lender().name(),
+                    link.stage(),
+                    link.obstacle()
+                            .map(lack -> lack.reason().by(lack.site()))
+                            .map(error -> error.getMessage() + ". " + error.hint())
+                            .orElse(null));
+        }
+    }
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
     private record Range(String site, String version, long firstRow, long rows) {}
@@ -73,16 +94,19 @@ final class ConsortiumRoutes {
         jobs.confirmLead();
         Set<SiteId> named = http.queryParams("site").stream().map(Sites::named).collect(Collectors.toSet());
         sites.requireCatalog(named);
-        ApiJson.reply(http, Map.of("datasets", describeDatasets(named)));
+        ApiJson.reply(http, describeCatalog(named));
     }
 
     /** A client takes positions and codes from this, so the columns must be those of the versions that it names. */
-    private List<Dataset> describeDatasets(Set<SiteId> named) {
+    private Listing describeCatalog(Set<SiteId> named) {
         while (true) {
             Map<String, String> versions = versions();
-            List<FederationMap> maps = List.copyOf(sites.catalog().apply(named).datasets());
+            Catalog catalog = sites.catalog().apply(named);
+            List<FederationMap> maps = List.copyOf(catalog.datasets());
             if (versions.equals(versions())) {
-                return maps.stream().map(map -> describe(map, maps, versions)).toList();
+                return new Listing(
+                        maps.stream().map(map -> describe(map, maps, versions)).toList(),
+                        catalog.links().stream().map(Link::of).toList());
             }
         }
     }

@@ -149,6 +149,10 @@ final class Pinning {
     private Wire.Open requestTo(Set<SiteId> sites) {
         Wire.Open.Builder open = request.toBuilder();
         sites.forEach(site -> open.addSites(site.name()));
+        hub.members().stream()
+                .map(Member::site)
+                .filter(site -> submission.includes(site) && !sites.contains(site))
+                .forEach(site -> open.addOtherSites(site.name()));
         for (DatasetName dataset : datasets) {
             Map<Boolean, Long> holders = hub.members().stream()
                     .filter(member -> member.holdsAnyOf(Set.of(dataset)))

@@ -63,7 +63,10 @@ final class Roster {
     }
 
     List<Announcement> announcements(Set<SiteId> named) {
-        return among(named).flatMap(member -> member.announcement().stream()).toList();
+        return among(named)
+                .flatMap(member -> member.announcement().stream())
+                .map(told -> told.among(site -> named.isEmpty() ? members.containsKey(site) : named.contains(site)))
+                .toList();
     }
 
     Stream<Member> unheard(Set<SiteId> named) {

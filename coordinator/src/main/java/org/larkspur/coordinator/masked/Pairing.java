@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.catalog.Alignment;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DataVersion;
@@ -18,10 +19,8 @@ import org.larkspur.protocol.masked.MaskedProductShape;
 /**
  * One caller's rows of a masked product, at pinned versions. This is what is built, retried and kept on its own, so that
  * one lender's restart or new version costs only that lender's rows.
- *
- * @param firstRow where the caller's rows begin among the host's
  */
-public record Pairing(Party caller, Party host, long firstRow, long rows) {
+public record Pairing(Party caller, Party host, Alignment alignment) {
     /** @param threshold the site certifies its side under this one, whatever its policy has been lowered to since */
     public record Party(SiteId site, DataVersion version, Fragment.Moments side, int threshold) {}
 
@@ -33,17 +32,25 @@ public record Pairing(Party caller, Party host, long firstRow, long rows) {
                 versions.apply(product.host()),
                 product.hostSide(),
                 optIns.get(product.host()).threshold());
-        return product.callers().holdings().stream()
-                .map(caller -> new Pairing(
+        return product.hosts().alignmentsOf(product.callers()).stream()
+                .map(range -> new Pairing(
                         new Party(
-                                caller.site(),
-                                versions.apply(caller.site()),
+                                range.caller(),
+                                versions.apply(range.caller()),
                                 product.callerSide(),
-                                optIns.get(caller.site()).threshold()),
+                                optIns.get(range.caller()).threshold()),
                         host,
-                        product.callers().firstRowAt(caller.site()),
-                        caller.rows()))
+                        range))
                 .toList();
+    }
+
+    /** Where the caller's rows begin among the host's. */
+    public long firstRow() {
+        return alignment.firstRow();
+    }
+
+    public long rows() {
+        return alignment.rows();
     }
 
     /** All that decides the result. The host's range does not: it is wherever the caller's keys are. */
@@ -51,7 +58,7 @@ public record Pairing(Party caller, Party host, long firstRow, long rows) {
         Lineage.Builder name = Lineage.of("masked product");
         parties()
                 .forEach(party -> name.add(party.site.name())
-                        .add(party.version.name())
+                        .add(party.equals(host) ? alignment.contentAt(host.version) : party.version.name())
                         .add(party.side.lineage())
                         .add(party.threshold));
         return name.build();
@@ -66,7 +73,7 @@ public record Pairing(Party caller, Party host, long firstRow, long rows) {
     }
 
     public MaskedProductShape shape() {
-        return new MaskedProductShape(rows, caller.side.resultRows(), host.side.resultRows());
+        return new MaskedProductShape(rows(), caller.side.resultRows(), host.side.resultRows());
     }
 
     /** What the party is asked to confirm before a job may use the result. */

@@ -30,7 +30,8 @@ final class CellCondition {
         for (byte condition = 1; condition < HOPELESS && leastShared(condition, rules, all) <= most; condition++) {
             long shared = leastShared(condition, rules, all);
             long both = own.nonZero() + peers.getMostRows();
-            if (theirs.spreads(own, Math.min(all, both - shared)) && hasRest(own, theirs, rules, all, both, shared)) {
+            if (theirs.spreads(own, rules, Math.min(all, both - shared))
+                    && hasRest(own, theirs, rules, all, both, shared)) {
                 return condition;
             }
         }

@@ -55,7 +55,7 @@ final class ColumnSurvey {
         } else if (rules.nearlyConstant(variety)) {
             return Optional.of(Refusal.NEARLY_CONSTANT);
         }
-        return nonZero > 0 && Rules.dominated(1 + (second / peak) * (second / peak), squares)
+        return nonZero > 0 && rules.dominated(1 + (second / peak) * (second / peak), squares)
                 ? Optional.of(Refusal.DOMINATED_CELL)
                 : Optional.empty();
     }

@@ -41,7 +41,7 @@ record MagnitudeBound(double[] heights, long[] rows) {
      */
     boolean certifies(MagnitudeBound other, Rules rules, long all) {
         return nonZero() + other.nonZero() - all >= rules.threshold()
-                && spreads(other, all)
+                && spreads(other, rules, all)
                 && hasRest(other, rules, all, all);
     }
 
@@ -49,8 +49,8 @@ record MagnitudeBound(double[] heights, long[] rows) {
      * Rule 4 alone, for the two largest terms. It is enough that {@code all} bounds the rows in which either column is not
      * zero.
      */
-    boolean spreads(MagnitudeBound other, long all) {
-        return massBeyond(2, other, all, rest -> !Rules.dominated(2, 2 + rest));
+    boolean spreads(MagnitudeBound other, Rules rules, long all) {
+        return massBeyond(2, other, all, rest -> !rules.dominated(2, 2 + rest));
     }
 
     /** The same for the leading terms, in a product that has at most so many. */

@@ -174,7 +174,8 @@ public final class Approver {
                                 old.meanKey(),
                                 old.meanKeyRest(),
                                 old.keys(),
-                                old.currencies()))
+                                old.currencies(),
+                                old.links()))
                         .toList(),
                 catalog.optIns());
     }

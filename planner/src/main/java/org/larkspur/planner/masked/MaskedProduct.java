@@ -25,7 +25,11 @@ import org.larkspur.planner.rewrite.SiteGroups;
  * the table's filters and weights that its own sites can work out.
  */
 public record MaskedProduct(
-        FederationMap callers, SiteId host, Fragment.Moments callerSide, Fragment.Moments hostSide, Reading reading) {
+        FederationMap callers,
+        FederationMap hosts,
+        Fragment.Moments callerSide,
+        Fragment.Moments hostSide,
+        Reading reading) {
     /** The sites would refuse more. */
     static final int MOST_COLUMNS = 2048;
 
@@ -57,9 +61,14 @@ public record MaskedProduct(
                 .filter(MaskedProduct::fits);
     }
 
+    public SiteId host() {
+        return hosts.sites().getFirst();
+    }
+
     /** The sites that stand in the way: by their policy, or because the host has no port. */
     public SortedSet<SiteId> holdouts(Map<SiteId, MaskedTerms> optIns) {
         SortedSet<SiteId> holdouts = new TreeSet<>();
+        SiteId host = host();
         MaskedTerms hosting = optIns.get(host);
         for (SiteId caller : callers.sites()) {
             if (!optIns.containsKey(caller) || !optIns.get(caller).admits(host)) {
@@ -73,7 +82,7 @@ public record MaskedProduct(
     }
 
     public List<SiteId> sites() {
-        return Stream.concat(callers.sites().stream(), Stream.of(host)).toList();
+        return Stream.concat(callers.sites().stream(), Stream.of(host())).toList();
     }
 
     private boolean fits() {
@@ -110,7 +119,7 @@ public record MaskedProduct(
         private MaskedProduct with(boolean firstHosts, RowExpr first, RowExpr second, Reading reading) {
             return new MaskedProduct(
                     callers,
-                    hosts.sites().getFirst(),
+                    hosts,
                     side(firstHosts ? second : first, part -> !reads(part, hosts)),
                     side(firstHosts ? first : second, part -> reads(part, hosts)),
                     reading);

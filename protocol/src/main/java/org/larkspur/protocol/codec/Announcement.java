@@ -15,10 +15,12 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Alignment;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.catalog.Withheld;
@@ -42,7 +44,8 @@ public record Announcement(
         long logSeq,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
-        PublicationState publication) {
+        PublicationState publication,
+        LinkTerms links) {
     /** The most that a coordinator keeps of one, encoded. It fits in one entry of the ledger. */
     public static final int MAX_BYTES = 46 << 16;
 
@@ -70,7 +73,8 @@ public record Announcement(
                     holding.getMeanKey(),
                     holding.getMeanKeyRest(),
                     new KeyDigest(holding.getKeysHigh(), holding.getKeysLow()),
-                    holding.getCurrenciesMap()));
+                    holding.getCurrenciesMap(),
+                    Links.rangesOf(holding)));
         }
         List<Withheld> withheld = announcement.getWithheldList().stream()
                 .map(part -> new Withheld(site, new DatasetName(part.getDataset()), Refusal.valueOf(part.getReason())))
@@ -92,7 +96,8 @@ public record Announcement(
                         announcement.getProposal(),
                         announcement.getProposedList().stream()
                                 .map(DatasetName::new)
-                                .toList()));
+                                .toList()),
+                Links.decode(announcement.getLinks()));
     }
 
     public Wire.Announcement encode() {
@@ -112,6 +117,9 @@ public record Announcement(
                 .addAllPeers(new TreeSet<>(terms.peers()))
                 .setListens(terms.listens())
                 .setThreshold(terms.threshold())));
+        if (!links.equals(LinkTerms.NONE)) {
+            announcement.setLinks(Links.encode(links));
+        }
         return announcement.build();
     }
 
@@ -155,7 +163,42 @@ public record Announcement(
                 named.add(new Withheld(holding.site(), holding.dataset(), Refusal.LARGE_CATALOG));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, publication);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, publication, links);
+    }
+
+    /** As a job that includes only these sites sees it: a linked dataset has their ranges and no others. */
+    public Announcement among(Predicate<SiteId> included) {
+        if (holdings.stream().noneMatch(Holding::isLinked)) {
+            return this;
+        }
+        List<Holding> kept = new ArrayList<>();
+        List<Withheld> named = new ArrayList<>(withheld);
+        for (Holding holding : holdings) {
+            List<Alignment.Linked> ranges = holding.links().stream()
+                    .filter(range -> included.test(range.caller()))
+                    .toList();
+            if (!holding.isLinked()) {
+                kept.add(holding);
+            } else if (ranges.isEmpty()) {
+                named.add(new Withheld(holding.site(), holding.dataset(), Refusal.NOT_LINKED));
+            } else {
+                kept.add(holding.linkedTo(ranges));
+            }
+        }
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, publication, links);
+    }
+
+    /** Empty if it names no dataset. */
+    Optional<SiteId> site() {
+        return Stream.concat(
+                        holdings.stream().map(Holding::site), withheld.stream().map(Withheld::site))
+                .findAny();
+    }
+
+    Optional<Holding> holding(DatasetName dataset) {
+        return holdings.stream()
+                .filter(holding -> holding.dataset().equals(dataset))
+                .findAny();
     }
 
     /** What some sites' announcements say of the wanted datasets. */
@@ -168,6 +211,9 @@ public record Announcement(
                 announcements.stream()
                         .flatMap(announcement -> announcement.withheld.stream())
                         .filter(part -> wanted.test(part.dataset()))
+                        .toList(),
+                Links.statesAmong(announcements).stream()
+                        .filter(link -> wanted.test(link.dataset()))
                         .toList(),
                 optIns(announcements),
                 announcements.stream()
@@ -209,6 +255,7 @@ public record Announcement(
                 .addAllColumns(holding.schema().names())
                 .putAllTypes(typesOf(holding.schema()))
                 .putAllCurrencies(new TreeMap<>(holding.currencies()))
+                .addAllLinks(holding.links().stream().map(Links::encode).toList())
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
                 .setMeanKeyRest(holding.meanKeyRest())

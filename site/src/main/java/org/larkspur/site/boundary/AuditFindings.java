@@ -15,6 +15,7 @@ import org.larkspur.algebra.approval.Subject;
  * @param refusals how often the site refused, by reason
  * @param refusedAnalysts the most often refused first
  * @param rangesConfirmed the aggregates that passed a check of ranges
+ * @param borrowers the lines that tell another site of single people, by that site and then by their form
  */
 public record AuditFindings(
         String site,
@@ -30,7 +31,8 @@ public record AuditFindings(
         SortedMap<String, Long> scripts,
         SortedMap<String, Long> refusals,
         List<RefusedAnalyst> refusedAnalysts,
-        long rangesConfirmed) {
+        long rangesConfirmed,
+        SortedMap<String, SortedMap<String, ReceiptTotals>> borrowers) {
 
     public record Problem(String place, String what) {}
 

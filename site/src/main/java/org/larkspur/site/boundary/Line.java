@@ -46,6 +46,7 @@ record Line(byte[] bytes, String prev, LogHead head) {
                     case AGGREGATE -> "aggregate";
                     case CONTROL -> "control";
                     case MASKED -> "masked";
+                    case BORROWERS -> "borrowers";
                 });
         text(json, "what", release.what());
         text(json, "to", release.to());

@@ -40,6 +40,10 @@ final class LineRules {
                 texts(line, "analyst", "job", "version", "fragment")
                         ? Optional.empty()
                         : Optional.of("masked rows left without an analyst, job, version or fragment");
+            case "borrowers" ->
+                texts(line, "what")
+                        ? Optional.empty()
+                        : Optional.of("borrowers left, and it does not say in what form");
             default -> Optional.of("its kind is unknown");
         };
     }

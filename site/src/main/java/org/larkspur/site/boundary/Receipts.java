@@ -35,6 +35,7 @@ final class Receipts {
     private final Map<Owner, ScriptPolicy> policies = new HashMap<>();
     private final Map<Owner, Set<Subject>> subjects = new HashMap<>();
     private final SortedMap<String, Long> scripts = new TreeMap<>();
+    private final SortedMap<String, SortedMap<String, ReceiptTotals>> borrowers = new TreeMap<>();
     private ReceiptTotals total = ReceiptTotals.NOTHING;
     private long rangesConfirmed;
 
@@ -56,6 +57,12 @@ final class Receipts {
         rangesConfirmed += what.equals(Release.RANGES_CONFIRMED) ? 1 : 0;
         byRecipient.merge(line.path("to").asText(), received, ReceiptTotals::then);
         refusal.ifPresent(reason -> refusals.merge(reason, 1L, Long::sum));
+        if (line.path("kind").asText().equals("borrowers")) {
+            borrowers
+                    .computeIfAbsent(line.path("to").asText(), _ -> new TreeMap<>())
+                    .merge(what, received, ReceiptTotals::then);
+            return;
+        }
         boolean carriesData = !line.path("kind").asText().equals("control");
         if (carriesData) {
             byPolicy.merge(ScriptPolicy.of(line), received, ReceiptTotals::then);
@@ -127,6 +134,7 @@ final class Receipts {
                 scripts,
                 refusals,
                 refusedAnalysts(),
-                rangesConfirmed);
+                rangesConfirmed,
+                borrowers);
     }
 }

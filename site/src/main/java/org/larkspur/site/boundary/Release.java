@@ -30,6 +30,9 @@ public record Release(
     /** The line with which it answers, once the peer has said the same over mutual TLS. */
     public static final String PEERS_OPT_IN = "peer's opt-in";
 
+    /** The line with which this site tells a peer that its policy lets the two link their borrowers. */
+    public static final String LINK_OPT_IN = "link opt-in";
+
     /** The line of a table of which the gate has withheld some cells. That tells as much as a refusal does. */
     public static final String WITHHELD = "partial, cells withheld";
 
@@ -40,7 +43,9 @@ public record Release(
         AGGREGATE,
         CONTROL,
         /** Rows under one-time masks, for another site. */
-        MASKED
+        MASKED,
+        /** Who borrows at a lender, or whom a partner knows, for another site. It belongs to no job, and has a cell for each person or row. */
+        BORROWERS
     }
 
     /** The gate has checked all this. Checking again means that no bug there can write a line that fails the audit. */
@@ -48,7 +53,9 @@ public record Release(
         if (minRows.isPresent() && minRows.getAsLong() < SitePolicy.LEAST_THRESHOLD) {
             throw new IllegalArgumentException("a release rests on too few rows");
         }
-        if (kind == Kind.CONTROL ? cells != 0 || minRows.isPresent() : purpose.isEmpty() || cells < 0) {
+        if (kind == Kind.CONTROL
+                ? cells != 0 || minRows.isPresent()
+                : purpose.isEmpty() != (kind == Kind.BORROWERS) || cells < 0) {
             throw new IllegalArgumentException("a control message has no cells, and cells must have a purpose");
         }
     }
@@ -81,6 +88,11 @@ public record Release(
 
     public Release confirmingRanges() {
         return new Release(kind, to, RANGES_CONFIRMED, purpose, fragment, cells, minRows, payload);
+    }
+
+    public static Release borrowers(String to, String what, long count, byte[] payload) {
+        return new Release(
+                Kind.BORROWERS, to, what, Optional.empty(), Optional.empty(), count, OptionalLong.empty(), payload);
     }
 
     /** A message of the site's own, such as a heartbeat. */

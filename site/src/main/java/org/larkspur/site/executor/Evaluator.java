@@ -95,7 +95,8 @@ public final class Evaluator implements AutoCloseable {
     public CompletableFuture<List<Verdict>> evaluate(
             AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work, long planBytes) {
         KeptValues kept = keptBy(attempt);
-        Request request = new Request(attempt, analyst, snapshot, new Rules(threshold), kept, kept.newDrafts(), true);
+        Rules rules = new Rules(threshold).forPeopleWith(snapshot.rowsPerPerson(work.bases()));
+        Request request = new Request(attempt, analyst, snapshot, rules, kept, kept.newDrafts(), true);
         List<Inspection> inspections = work.fragments().stream()
                 .map(fragment -> Inspection.of(request, fragment))
                 .toList();

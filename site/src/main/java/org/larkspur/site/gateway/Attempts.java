@@ -17,6 +17,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
@@ -128,7 +129,10 @@ final class Attempts {
         return policy.current();
     }
 
-    /** @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats */
+    /**
+     * @param included the job's sites, whose ranges make up a linked dataset
+     * @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats
+     */
     synchronized Outcome<Snapshot> open(
             long term,
             AttemptId attempt,
@@ -136,6 +140,7 @@ final class Attempts {
             JobScript script,
             ServedJobs.Job job,
             Set<DatasetName> datasets,
+            Set<SiteId> included,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
             return new Fenced<>();
@@ -158,7 +163,9 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            pin = Optional.of(store.pinCurrent());
+            try (Pin whole = store.pinCurrent()) {
+                pin = store.pin(whole.snapshot().versionAmong(included));
+            }
         }
         if (pin.isEmpty()) {
             return new Refused<>(Refusal.VERSION_GONE);
@@ -192,8 +199,8 @@ final class Attempts {
 
     /** To any job but one that it has served, an old version is as good as gone. */
     private Optional<Pin> pinFor(DataVersion version, BooleanSupplier wasServed) {
-        boolean isOld =
-                !version.equals(store.current().version()) && store.versions().contains(version);
+        boolean isOld = !version.whole().equals(store.current().version())
+                && store.versions().contains(version.whole());
         return isOld && !wasServed.getAsBoolean() ? Optional.empty() : store.pin(version);
     }
 

@@ -1,13 +1,18 @@
 package org.larkspur.site.gateway;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.boundary.LogHead;
@@ -21,8 +26,10 @@ record CatalogAnnouncement(
         List<Holding> holdings,
         List<Withheld> withheld,
         Optional<MaskedTerms> masked,
-        boolean needsApprovals) {
-    static CatalogAnnouncement of(Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked) {
+        boolean needsApprovals,
+        LinkTerms links) {
+    static CatalogAnnouncement of(
+            Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked, Set<LinkTerms.Failure> failures) {
         List<Holding> holdings = new ArrayList<>();
         List<Withheld> withheld = new ArrayList<>();
         for (Table table : new TreeMap<>(snapshot.tables()).values()) {
@@ -32,15 +39,18 @@ record CatalogAnnouncement(
                             reason -> withheld.add(new Withheld(holding.site(), holding.dataset(), reason)),
                             () -> holdings.add(holding));
         }
-        return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked, policy.needsApprovals());
+        Map<DatasetName, DatasetName> follows = new HashMap<>(policy.follows());
+        follows.keySet().removeIf(dataset -> !snapshot.tables().containsKey(dataset) || !policy.admits(dataset));
+        LinkTerms links = new LinkTerms(policy.sharesBorrowersWith().keySet(), follows, failures);
+        return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked, policy.needsApprovals(), links);
     }
 
     /** Without the holdings, which may be large, and follow from the rest. */
     CatalogAnnouncement outline() {
-        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals);
+        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, links);
     }
 
     Announcement announced(LogHead head, PublicationState publication) {
-        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals, publication);
+        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals, publication, links);
     }
 }

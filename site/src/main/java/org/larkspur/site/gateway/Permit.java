@@ -41,8 +41,10 @@ record Permit(
         }
         for (DatasetName dataset : datasets) {
             Table table = snapshot.tables().get(dataset);
-            Optional<Refusal> objection =
-                    table == null ? Optional.empty() : terms.raisedTo(threshold).objectionTo(table.holding());
+            Optional<Refusal> objection = table == null
+                    ? Optional.empty()
+                    : terms.raisedTo(threshold * snapshot.rowsPerPerson(List.of(dataset)))
+                            .objectionTo(table.holding());
             if (objection.isPresent()) {
                 return objection;
             }

@@ -121,7 +121,8 @@ public final class ServedJobs {
                         && Long.parseLong(stored) <= log.head().seq()
                 ? Long.parseLong(stored)
                 : 0;
-        noteAll(LoggedJob.allIn(log.folder(), notedUpTo).filter(job -> versions.contains(job.version())));
+        noteAll(LoggedJob.allIn(log.folder(), notedUpTo)
+                .filter(job -> versions.contains(job.version().whole())));
     }
 
     /** Now and then spares the next start the log up to this line. A job is noted before it is logged. Waits for no disk. */
@@ -215,10 +216,12 @@ public final class ServedJobs {
     }
 
     private Path folderOf(DataVersion held) {
-        return folder.resolve(held.name());
+        return folder.resolve(held.whole().name());
     }
 
     private Path fileOf(DataVersion held, AnalystId analyst, JobScript script) {
-        return folderOf(held).resolve(Sha256.hex(script.name() + " " + analyst));
+        return folderOf(held)
+                .resolve(Sha256.hex(
+                        script.name() + " " + analyst + (held.narrowing().isEmpty() ? "" : " " + held.narrowing())));
     }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
@@ -213,7 +214,7 @@ final class Session {
     }
 
     private CatalogAnnouncement announcementOf(Snapshot snapshot) {
-        return CatalogAnnouncement.of(snapshot, attempts.policy(), masked.terms());
+        return CatalogAnnouncement.of(snapshot, attempts.policy(), masked.terms(), site.failedLinks());
     }
 
     private void open(Wire.Open open) {
@@ -222,6 +223,7 @@ final class Session {
         Purpose purpose;
         Set<DatasetName> datasets;
         List<SiteId> sites;
+        Set<SiteId> included;
         Optional<DataVersion> resumed;
         Optional<JobId> repeats;
         try {
@@ -229,6 +231,9 @@ final class Session {
                     new AnalystId(open.getAnalyst()), stamp, site.current().version());
             datasets = open.getDatasetsList().stream().map(DatasetName::new).collect(Collectors.toSet());
             sites = open.getSitesList().stream().map(SiteId::new).toList();
+            included = Stream.concat(
+                            sites.stream(), open.getOtherSitesList().stream().map(SiteId::new))
+                    .collect(Collectors.toSet());
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
@@ -255,7 +260,14 @@ final class Session {
         }
         refusals.granted(
                         attempts.open(
-                                open.getTerm(), stamp.attempt(), purpose.analyst(), asked, first, datasets, resumed),
+                                open.getTerm(),
+                                stamp.attempt(),
+                                purpose.analyst(),
+                                asked,
+                                first,
+                                datasets,
+                                included,
+                                resumed),
                         purpose)
                 .ifPresent(grant -> {
                     DataVersion version = grant.value().version();

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
@@ -79,6 +80,10 @@ final class SiteStatus {
 
     void checkPublication(NumberedVersion recorded) {
         store.compareWith(recorded);
+    }
+
+    Set<LinkTerms.Failure> failedLinks() {
+        return store.linking().failures();
     }
 
     LedgerWitness ledger() {

@@ -26,6 +26,7 @@ import org.larkspur.ingest.SourceFiles;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.Fingerprints;
+import org.larkspur.site.store.People;
 import org.larkspur.site.store.Publication;
 import org.larkspur.site.store.Publication.Part;
 import org.larkspur.site.store.SegmentId;
@@ -247,7 +248,8 @@ final class TablesIntoSegments {
                     entry.source().isEmpty() ? entry.part().schema() : keepSchema(entry, others),
                     entry.part().currencies(),
                     entry.name(),
-                    ""));
+                    "",
+                    People.UNCOUNTED));
         }
         return parts;
     }

@@ -62,6 +62,9 @@ final class PartJudge {
     private final GroupingTests grouping;
     private final Function<Table, PartCounts> counts;
 
+    /** If not, these rows are one lender's range among those that the gate has judged together. */
+    private final boolean isJudgedByGate;
+
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
     private final Optional<Parts> partsOfJob;
 
@@ -70,7 +73,13 @@ final class PartJudge {
     private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
 
     PartJudge(
-            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts) {
+            Snapshot snapshot,
+            Segments segments,
+            Screen screen,
+            PartRules rules,
+            Function<Table, PartCounts> counts,
+            boolean isJudgedByGate) {
+        this.isJudgedByGate = isJudgedByGate;
         this.snapshot = snapshot;
         this.segments = segments;
         this.rules = rules;
@@ -133,7 +142,7 @@ final class PartJudge {
         List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
                 .flatMap(RecipeColumn::allOf)
                 .toList();
-        boolean isDivided = !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
+        boolean isDivided = !isJudgedByGate || !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
         boolean isElsewhere =
                 fragment.cohort().leavesOut(division.table().holding().site());
@@ -279,11 +288,12 @@ final class PartJudge {
      * The gate has judged all the rows of an uncut cohort together. But it takes the zeros outside a bin for values, and so
      * misses an amount that is the same in all but a few of the bin's rows.
      */
-    private static long lowestRowOf(SummedSet set, Division division) {
+    private long lowestRowOf(SummedSet set, Division division) {
         boolean isAmountInBin = set.summed().isPresent()
                 && set.nonZero().size() <= 1
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
         if (isAmountInBin
+                || !isJudgedByGate
                 || !division.rewritten().isEmpty()
                 || !division.parts().equals(Parts.ONE)) {
             return 0;

@@ -13,6 +13,7 @@ import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
+import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -20,7 +21,7 @@ import org.larkspur.site.store.Table;
 /**
  * Under approvals, a sum leaves only if it could leave for each part of the site's rows alone, and for each part's new rows.
  * Answers for two cohorts, or for two versions, then differ by no rows or by enough. It can only take back what the gate
- * has cleared.
+ * has cleared. A job may name any lenders, so a sum over a linked dataset must also pass for each lender's range alone.
  */
 public final class PartRule {
     private static final Executor THREADS = Executors.newCachedThreadPool(
@@ -56,12 +57,32 @@ public final class PartRule {
         }
         List<Optional<Fragment>> fragments = script.keptRecipes().spelledOut(work);
         Screen screen = script.under(approvals, snapshot.holdings());
-        PartJudge judge = new PartJudge(
-                snapshot,
-                approvals.segmentsOf(snapshot.holdings()),
-                screen,
-                new PartRules(threshold),
-                table -> counts.computeIfAbsent(table, _ -> new PartCounts()));
-        return evaluation.thenApplyAsync(verdicts -> judge.overrule(verdicts, fragments, i -> i >= probes), THREADS);
+        Segments segments = approvals.segmentsOf(snapshot.holdings());
+        return evaluation.thenApplyAsync(
+                verdicts -> {
+                    List<Verdict> left = verdicts;
+                    for (Snapshot rows : snapshot.withEachLender()) {
+                        PartJudge judge = new PartJudge(
+                                rows,
+                                segments,
+                                screen,
+                                new PartRules(new Rules(threshold)
+                                        .forPeopleWith(rows.rowsPerPerson(work.bases()))
+                                        .threshold()),
+                                table -> counts.computeIfAbsent(table, _ -> new PartCounts()),
+                                rows == snapshot);
+                        left = judge.overrule(
+                                left,
+                                fragments,
+                                i -> i >= probes
+                                        && (rows == snapshot
+                                                || rows.isLinked(work.fragments()
+                                                        .get(i)
+                                                        .cohort()
+                                                        .base())));
+                    }
+                    return left;
+                },
+                THREADS);
     }
 }

@@ -24,7 +24,9 @@ public final class RaritySearch {
         }
         return CompletableFuture.supplyAsync(
                 () -> rarities.stream()
-                        .filter(rarity -> isFound(rarity, snapshot.tables().get(rarity.dataset())))
+                        .filter(rarity -> snapshot.withEachLender().stream()
+                                .map(rows -> rows.tables().get(rarity.dataset()))
+                                .anyMatch(table -> table != null && isFound(rarity, table)))
                         .map(Rarity::refusal)
                         .findFirst(),
                 Thread.ofPlatform().name("rarities").daemon()::start);

@@ -38,6 +38,9 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param weights by dataset, formulas that a procedure may take as a weight or an offset
  * @param leastLenders the fewest sites, this one included, whose rows of a dataset a job must pool; see {@link LenderCount}
  * @param keptVersions how many old versions the site keeps, so that their jobs can be repeated
+ * @param sharesBorrowersWith the partners that may learn who borrows here, or {@code "*"} for all, and how. There are usually none, because
+ *     that is row-level data. Naming one gains joins on keys that are not one range of the partner's. See journal/5700
+ * @param links for a partner's dataset, the lenders' dataset for each of whose rows it is to have one
  */
 public record SitePolicy(
         int threshold,
@@ -50,7 +53,9 @@ public record SitePolicy(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> weights,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders,
-        int keptVersions) {
+        int keptVersions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Sharing> sharesBorrowersWith,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> links) {
     static final int UNSTATED = 0;
     static final int USUALLY_KEPT = 2;
 
@@ -84,6 +89,12 @@ public record SitePolicy(
         datasets = Set.copyOf(datasets);
         maskedJoinsWith = Set.copyOf(maskedJoinsWith);
         foldSeeds = Set.copyOf(foldSeeds);
+        sharesBorrowersWith = Map.copyOf(sharesBorrowersWith);
+        links.forEach((own, followed) -> {
+            if (new DatasetName(own).equals(new DatasetName(followed))) {
+                throw new IllegalArgumentException("\"links\" cannot link '" + own + "' with itself");
+            }
+        });
         segments.values().forEach(columns -> columns.values().forEach(cuts -> cuts.forEach(SitePolicy::cut)));
         Stream.of(derived, weights)
                 .flatMap(listed -> listed.values().stream())
@@ -109,7 +120,9 @@ public record SitePolicy(
                 Map.of(),
                 Map.of(),
                 UNSTATED,
-                USUALLY_KEPT);
+                USUALLY_KEPT,
+                Map.of(),
+                Map.of());
     }
 
     public static SitePolicy read(Path file) throws IOException {
@@ -128,7 +141,11 @@ public record SitePolicy(
                         "least_lenders",
                         UNSTATED,
                         "kept_versions",
-                        USUALLY_KEPT));
+                        USUALLY_KEPT,
+                        "shares_borrowers_with",
+                        Map.of(),
+                        "links",
+                        Map.of()));
     }
 
     /** Empty unless the column is declared. */
@@ -160,6 +177,8 @@ public record SitePolicy(
     public Optional<Refusal> objectionTo(Holding holding) {
         if (!admits(holding.dataset())) {
             return Optional.of(Refusal.NOT_ADMITTED);
+        } else if (links.containsKey(holding.dataset().name()) != holding.isLinked()) {
+            return Optional.of(Refusal.NOT_LINKED);
         } else if (holding.rows() < threshold) {
             return Optional.of(Refusal.SMALL_DATASET);
         }
@@ -172,6 +191,17 @@ public record SitePolicy(
 
     public boolean exchangesWith(SiteId peer) {
         return maskedJoinsWith.contains(ALL) || maskedJoinsWith.contains(peer.name());
+    }
+
+    /** Empty if the partner may not learn the site's borrowers. Its own entry counts before that for all. */
+    public Optional<Sharing> sharingWith(SiteId partner) {
+        return Optional.ofNullable(sharesBorrowersWith.getOrDefault(partner.name(), sharesBorrowersWith.get(ALL)));
+    }
+
+    public Map<DatasetName, DatasetName> follows() {
+        return links.entrySet().stream()
+                .collect(Collectors.toMap(
+                        link -> new DatasetName(link.getKey()), link -> new DatasetName(link.getValue())));
     }
 
     /** The same terms, with a threshold of at least so many rows. */
@@ -188,7 +218,9 @@ public record SitePolicy(
                         derived,
                         weights,
                         leastLenders,
-                        keptVersions)
+                        keptVersions,
+                        sharesBorrowersWith,
+                        links)
                 : this;
     }
 
@@ -204,7 +236,9 @@ public record SitePolicy(
                 derived,
                 weights,
                 leastLenders,
-                keptVersions);
+                keptVersions,
+                sharesBorrowersWith,
+                links);
     }
 
     /** The same terms, for another site's folder than the one that they were read from. That site's rows may be real. */
@@ -230,7 +264,9 @@ public record SitePolicy(
                 derived,
                 weights,
                 leastLenders,
-                keptVersions);
+                keptVersions,
+                sharesBorrowersWith,
+                links);
     }
 
     public void write(Path file) throws IOException {
@@ -250,6 +286,8 @@ public record SitePolicy(
                 Map.of(),
                 Map.of(),
                 UNSTATED,
-                keptVersions);
+                keptVersions,
+                Map.of(),
+                links);
     }
 }

@@ -25,7 +25,7 @@ record BatchRule(StoreSettings settings, TableDirectory directory, TableRestorer
                     .filter(old ->
                             old.dataset().equals(part.dataset()) && old.table().equals(part.table()))
                     .findFirst();
-            if (same.isPresent() || served.isEmpty()) {
+            if (same.isPresent() || served.isEmpty() || part.people().isList()) {
                 parts.add(part.with(
                         same.map(old -> RowHistory.parse(old.history())).orElse(RowHistory.FIRST)));
             } else {

@@ -12,6 +12,7 @@ public final class BlockBuffer implements AutoCloseable {
     private Arena arena;
     private MemorySegment room = MemorySegment.NULL;
     private Decoding decoding;
+    private BlockBuffer inner;
 
     /** The copy lasts until the next is made. */
     public MemorySegment copyOf(MemorySegment cells) {
@@ -60,6 +61,12 @@ public final class BlockBuffer implements AutoCloseable {
         return decoding;
     }
 
+    /** For the stored blocks from which a table puts its own together. */
+    BlockBuffer inner() {
+        inner = inner == null ? new BlockBuffer() : inner;
+        return inner;
+    }
+
     /** Each takes the other's memory, with what is in it. */
     void swap(BlockBuffer other) {
         Arena ownArena = arena;
@@ -73,6 +80,9 @@ public final class BlockBuffer implements AutoCloseable {
     @Override
     public void close() {
         free();
+        if (inner != null) {
+            inner.close();
+        }
         if (decoding != null) {
             decoding.close();
             decoding = null;

@@ -24,7 +24,7 @@ record CatalogLimit(SiteId site, TableDirectory directory) {
 
     private Map<DatasetName, Integer> sizesOf(Publication publication) throws IOException {
         Map<DatasetName, Integer> sizes = new HashMap<>();
-        for (Publication.Part part : publication.parts()) {
+        for (Publication.Part part : publication.ownParts()) {
             sizes.put(
                     part.dataset(),
                     Announcement.bytesOf(

@@ -25,8 +25,8 @@ record CopyRule(StoreSettings settings, TableDirectory directory) {
         if (!settings.needsApprovals().getAsBoolean()) {
             return;
         }
-        Set<Part> others = new LinkedHashSet<>(last.map(Publication::parts).orElse(List.of()));
-        for (Part part : next.parts()) {
+        Set<Part> others = new LinkedHashSet<>(last.map(Publication::ownParts).orElse(List.of()));
+        for (Part part : next.ownParts()) {
             if (last.flatMap(served -> served.part(part.dataset()))
                     .filter(served -> served.table().equals(part.table()))
                     .isEmpty()) {

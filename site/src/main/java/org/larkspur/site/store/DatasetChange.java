@@ -22,7 +22,7 @@ record DatasetChange(
             Optional<Publication> last, Publication next, TableDirectory directory, TableRestorer restorer)
             throws IOException {
         List<DatasetChange> changes = new ArrayList<>();
-        for (Publication.Part part : next.parts()) {
+        for (Publication.Part part : next.ownParts()) {
             SegmentedTable after = directory.table(part.table());
             Optional<SegmentedTable> before =
                     last.flatMap(version -> version.part(part.dataset())).map(old -> directory.table(old.table()));

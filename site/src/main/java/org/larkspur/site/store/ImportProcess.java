@@ -26,7 +26,8 @@ public final class ImportProcess {
 
     private ImportProcess() {}
 
-    record Task(Path source, Path schema, TableDraft draft) {}
+    /** @param isLinked whether each row must be another borrower's */
+    record Task(Path source, Path schema, TableDraft draft, boolean isLinked) {}
 
     record Written(
             TableId table,
@@ -41,7 +42,8 @@ public final class ImportProcess {
             arguments.addAll(List.of(
                     task.source().toString(),
                     task.schema().toString(),
-                    task.draft().stem().toString()));
+                    task.draft().stem().toString(),
+                    Boolean.toString(task.isLinked())));
         }
         Process child = ChildJvm.start(ImportProcess.class, List.of("-Xmx768m"), arguments, scratch);
         try (BufferedReader reports = child.inputReader(StandardCharsets.UTF_8)) {
@@ -68,7 +70,7 @@ public final class ImportProcess {
         throw new IOException(task.source() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
+    /** Takes the key secret's file, and then the parts of each {@link Task}. */
     public static void main(String[] arguments) {
         ChildJvm.dieWithTheSite();
         SourceFiles.expect(Path.of(arguments[1]));
@@ -76,10 +78,13 @@ public final class ImportProcess {
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
-            for (int i = 1; i < arguments.length; i += 3) {
-                RowSource source = SourceFiles.open(
-                        Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
-                TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
+            for (int i = 1; i < arguments.length; i += 4) {
+                SchemaFile schema = SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE);
+                TableDraft draft = new TableDraft(Path.of(arguments[i + 2]));
+                RowSource source = Boolean.parseBoolean(arguments[i + 3])
+                        ? SourceFiles.onePerBorrower(Path.of(arguments[i]), schema, draft.scratch())
+                        : SourceFiles.open(Path.of(arguments[i]), schema);
+                TableId table = TableWriter.write(source, draft, keySecret);
                 reports.println(WRITTEN
                         + json.writeValueAsString(new Written(
                                 table,

@@ -8,9 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import javax.crypto.Cipher;
-import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
@@ -21,7 +19,7 @@ import org.larkspur.gate.view.ColumnStatistics;
  * site's. They would not compress, so they are computed from the keys whenever they are read.
  */
 final class KeyHashes implements StoredTable {
-    private static final DatasetName NAME = new DatasetName("key-hashes");
+    static final DatasetName NAME = new DatasetName("key-hashes");
     private static final int AES_BLOCK = 16;
     private static final double LIMIT = 0x1p53;
 
@@ -29,7 +27,7 @@ final class KeyHashes implements StoredTable {
     private final Holding holding;
     private final List<Run> segments;
     private final Cipher aes;
-    private int[] checksums;
+    private final BlockChecksums checksums = new BlockChecksums(this);
 
     KeyHashes(MappedTable table, Secret secret) throws IOException {
         Holding keyed = table.holding();
@@ -76,16 +74,8 @@ final class KeyHashes implements StoredTable {
         return segments;
     }
 
-    /** Only a site with workers asks, and then for every block. */
     @Override
-    public synchronized int checksum(int block) {
-        if (checksums == null) {
-            try (BlockBuffer buffer = new BlockBuffer()) {
-                checksums = IntStream.range(0, blocks())
-                        .map(index -> Checksum.of(read(index, buffer).asByteBuffer()))
-                        .toArray();
-            }
-        }
-        return checksums[block];
+    public int checksum(int block) {
+        return checksums.of(block);
     }
 }

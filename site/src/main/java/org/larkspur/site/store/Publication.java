@@ -23,6 +23,7 @@ public record Publication(DataVersion version, List<Part> parts) {
      * @param currencies by column, for those whose currency is known
      * @param alias what stands for the table in a version's name, if not its own name: a migrated table keeps its versions so
      * @param history the text of its {@link RowHistory}; empty until it is published, or if none was recorded
+     * @param people what the site has counted of its rows' borrowers, and whether it belongs to a link
      */
     public record Part(
             DatasetName dataset,
@@ -30,16 +31,19 @@ public record Publication(DataVersion version, List<Part> parts) {
             String schema,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> currencies,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) String alias,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) String history) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String history,
+
+            @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = People.Uncounted.class)
+            People people) {
         public Part {
             currencies = Collections.unmodifiableMap(new TreeMap<>(currencies));
         }
 
         public Part(DatasetName dataset, TableId table, String schema, Map<String, String> currencies) {
-            this(dataset, table, schema, currencies, "", "");
+            this(dataset, table, schema, currencies, "", "", People.UNCOUNTED);
         }
 
-        /** Only the currencies, the alias and the history may be left out. */
+        /** Only the currencies, the alias, the history and the people may be left out. */
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         public static Part read(JsonNode json) {
             return new Part(
@@ -51,7 +55,8 @@ public record Publication(DataVersion version, List<Part> parts) {
                                     Map.Entry::getKey,
                                     column -> column.getValue().asText())),
                     json.path("alias").asText(),
-                    json.path("history").asText());
+                    json.path("history").asText(),
+                    People.read(json.path("people")));
         }
 
         /** With the alias that the dataset's same table has among those parts. */
@@ -59,12 +64,16 @@ public record Publication(DataVersion version, List<Part> parts) {
             return known.stream()
                     .filter(part -> part.dataset.equals(dataset) && part.table.equals(table))
                     .findFirst()
-                    .map(part -> new Part(dataset, table, schema, currencies, part.alias, history))
+                    .map(part -> new Part(dataset, table, schema, currencies, part.alias, history, people))
                     .orElse(this);
         }
 
         Part with(RowHistory rows) {
-            return new Part(dataset, table, schema, currencies, alias, rows.text());
+            return new Part(dataset, table, schema, currencies, alias, rows.text(), people);
+        }
+
+        Part with(People counted) {
+            return new Part(dataset, table, schema, currencies, alias, history, counted);
         }
 
         /** A program can give its rows again, and they may be too many to hold twice. */
@@ -80,9 +89,15 @@ public record Publication(DataVersion version, List<Part> parts) {
         String content = sorted.stream()
                 .map(part -> part.dataset() + "="
                         + (part.alias().isEmpty() ? part.table().hex() : part.alias())
-                        + (part.currencies().isEmpty() ? "" : part.currencies()))
+                        + (part.currencies().isEmpty() ? "" : part.currencies())
+                        + part.people().link().map(People.Link::toString).orElse(""))
                 .collect(Collectors.joining(" ", "version ", ""));
         return new Publication(new DataVersion(HexFormat.of().formatHex(siteSecret.derive(content), 0, 12)), sorted);
+    }
+
+    /** Those that its owner has delivered, without the tables that the site has made for links. */
+    List<Part> ownParts() {
+        return parts.stream().filter(part -> part.people().link().isEmpty()).toList();
     }
 
     Optional<Part> part(DatasetName dataset) {

@@ -33,7 +33,7 @@ final class RowChanges {
     private RowChanges(SegmentedTable before, SegmentedTable after) {
         this.before = before;
         this.after = after;
-        this.columns = after.schema().names().stream()
+        this.columns = LinkedRange.delivered(after.schema()).names().stream()
                 .filter(before.schema().names()::contains)
                 .toList();
     }

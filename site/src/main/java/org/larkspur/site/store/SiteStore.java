@@ -43,6 +43,7 @@ public final class SiteStore implements AutoCloseable {
     private final TableRestorer restorer;
     private final TableAppender appender;
     private final VersionRecorder recorder;
+    private final Linking linking;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -167,10 +168,27 @@ public final class SiteStore implements AutoCloseable {
         this.files = new VersionFiles(settings);
         this.missed = new MissedPublication(files, settings.archiveFolder());
         this.archive = new VersionArchive(settings.archiveFolder(), files);
-        this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
+        this.importer = new TableImporter(directory, archive, settings.keyDigestSecret(), this::isLinked);
+        this.linking = new Linking(settings, directory, importer, versions, this::publishLinks, ledger::announce);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
+    }
+
+    /** A dataset that has been linked stays so, since its own rows could be subtracted from the linked ones. */
+    private boolean isLinked(DatasetName dataset) {
+        return settings.isLinked().test(dataset)
+                || archive.publications().stream()
+                        .anyMatch(
+                                version -> !LinkedRange.allOf(version, dataset).isEmpty());
+    }
+
+    public Linking linking() {
+        return linking;
+    }
+
+    private void publishLinks(Linking.Tables tables) throws IOException {
+        publish((_, _) -> tables.make(), _ -> {});
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -199,7 +217,7 @@ public final class SiteStore implements AutoCloseable {
     /** The digest of the keys of a range of a pinned table's rows. It must not leave: the range may be a single row. */
     public KeyDigest keysOf(DataVersion version, DatasetName dataset, long firstRow, long rows) throws IOException {
         Part part = versions.publications().stream()
-                .filter(publication -> publication.version().equals(version))
+                .filter(publication -> publication.version().equals(version.whole()))
                 .flatMap(publication -> publication.part(dataset).stream())
                 .findAny()
                 .orElseThrow();
@@ -237,7 +255,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** Whether it has ever been older than the versions that are kept. It stays only for the jobs that are running on it. */
     public boolean isRetired(DataVersion version) {
-        return versions.retired().contains(version);
+        return versions.retired().contains(version.whole());
     }
 
     public void keepOldVersions(int count) {
@@ -402,7 +420,7 @@ public final class SiteStore implements AutoCloseable {
             List<Publication> served = versions.publications();
             AppendedFiles appended = new AppendedFiles(files.record().appended());
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
-                    .prepare(versions, delivery.to(importer, appended), drops);
+                    .prepare(versions, linking.completed(delivery.to(importer, appended)), drops);
             Publication next = ready.publication();
             if (!served.isEmpty()) {
                 catchUp();
@@ -410,7 +428,7 @@ public final class SiteStore implements AutoCloseable {
                 // have seen.
                 Set<String> seen =
                         missed.get().map(lost -> lost.rows().keySet()).orElse(Set.of());
-                ledger.propose(next.parts().stream()
+                ledger.propose(next.ownParts().stream()
                         .map(Part::dataset)
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
@@ -424,6 +442,7 @@ public final class SiteStore implements AutoCloseable {
                 if (!closed) {
                     ledger.endProposal();
                     recorder.tidy(true);
+                    linking.tidy();
                 }
             } finally {
                 disks.unlock();

@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.site.store.Publication.Part;
 
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
@@ -18,21 +20,40 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
     Snapshot of(Publication publication, Versions versions) throws IOException {
         Map<DatasetName, Table> tables = new HashMap<>();
         Map<KeyDigest, Table> keyHashes = new HashMap<>();
-        for (Part part : publication.parts()) {
+        List<LinkedViews.Range> ranges = new ArrayList<>();
+        for (Part part : publication.ownParts()) {
+            List<Part> linked = LinkedRange.allOf(publication, part.dataset());
+            for (Part range : linked) {
+                ranges.add(LinkedViews.Range.of(
+                        part, range, mapped(range, part.dataset(), List.of(), publication), settings.siteSecret()));
+            }
+            if (!linked.isEmpty()) {
+                continue;
+            }
             SegmentedTable segments = directory.table(part.table());
-            MappedTable table = new MappedTable(
-                    settings.site(),
+            MappedTable table = mapped(part, part.dataset(), beginningsOf(part, versions), publication);
+            tables.put(
                     part.dataset(),
-                    segments,
-                    part.currencies(),
-                    beginningsOf(part, versions),
-                    new BatchRule(settings, directory, restorer).historyOf(part, publication));
-            tables.put(part.dataset(), table);
+                    BorrowerColumns.areIn(segments.schema())
+                            ? NarrowedTable.hidingBorrowers(table, part.people().rowsPerPerson())
+                            : table);
             if (!segments.hasDuplicateKey()) {
                 keyHashes.put(segments.keys(), new KeyHashes(table, settings.siteSecret()));
             }
         }
-        return new Snapshot(publication.version(), tables, keyHashes);
+        Snapshot unlinked = new Snapshot(publication.version(), tables, keyHashes);
+        return ranges.isEmpty() ? unlinked : new LinkedViews(unlinked, ranges).whole();
+    }
+
+    private MappedTable mapped(Part part, DatasetName name, List<Table.Earlier> beginnings, Publication publication)
+            throws IOException {
+        return new MappedTable(
+                settings.site(),
+                name,
+                directory.table(part.table()),
+                part.currencies(),
+                beginnings,
+                new BatchRule(settings, directory, restorer).historyOf(part, publication));
     }
 
     private List<Table.Earlier> beginningsOf(Part part, Versions versions) throws IOException {

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
 /**
@@ -16,6 +18,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
+ * @param isLinked whether the policy, as it stands, names a dataset under {@code links}
  */
 public record StoreSettings(
         SiteId site,
@@ -26,7 +29,8 @@ public record StoreSettings(
         IntSupplier threshold,
         Duration grace,
         List<Path> logFolders,
-        BooleanSupplier needsApprovals) {
+        BooleanSupplier needsApprovals,
+        Predicate<DatasetName> isLinked) {
     /** For a store that has no boundary log beside it, and admits any script. */
     public StoreSettings(
             SiteId site,
@@ -36,6 +40,16 @@ public record StoreSettings(
             Secret siteSecret,
             IntSupplier threshold,
             Duration grace) {
-        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false);
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                List.of(),
+                () -> false,
+                _ -> false);
     }
 }

@@ -61,6 +61,11 @@ public interface Table {
         return RowHistory.FIRST;
     }
 
+    /** No person has more of its rows. It is 1 if the rows do not name their borrowers. */
+    default int rowsPerPerson() {
+        return 1;
+    }
+
     default long rows() {
         return holding().rows();
     }

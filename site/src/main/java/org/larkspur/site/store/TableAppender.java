@@ -44,7 +44,7 @@ record TableAppender(
                                 "the site has no dataset '%s' to add rows to. It has %s. Name the file after one of them, or %s"
                                         .formatted(
                                                 file.getKey(),
-                                                served.parts().stream()
+                                                served.ownParts().stream()
                                                         .map(Part::dataset)
                                                         .toList(),
                                                 WHOLE))

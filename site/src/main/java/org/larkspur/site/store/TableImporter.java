@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
@@ -19,10 +21,12 @@ final class TableImporter {
     private final TableDirectory directory;
     private final VersionArchive archive;
     private final Secret keySecret;
+    private final Predicate<DatasetName> isLinked;
 
     private record Origin(DatasetName dataset, Path source, String schema, TableDraft draft) {}
 
-    TableImporter(TableDirectory directory, VersionArchive archive, Secret keySecret) {
+    TableImporter(TableDirectory directory, VersionArchive archive, Secret keySecret, Predicate<DatasetName> isLinked) {
+        this.isLinked = isLinked;
         this.directory = directory;
         this.archive = archive;
         this.keySecret = keySecret;
@@ -106,7 +110,8 @@ final class TableImporter {
             return SchemaFile.NONE;
         }
         return SchemaFile.read(archive.schema(served.get().schema()), SchemaFile.NONE)
-                .keepingOrder(tableOf(served.get()).schema().names());
+                .keepingOrder(
+                        BorrowerColumns.without(tableOf(served.get()).schema()).names());
     }
 
     private List<Part> read(List<Origin> origins, boolean forgetsAbsent) throws IOException {
@@ -131,7 +136,8 @@ final class TableImporter {
     private List<ImportProcess.Written> draft(List<Origin> origins) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
-            tasks.add(new ImportProcess.Task(origin.source(), archive.schema(origin.schema()), origin.draft()));
+            tasks.add(new ImportProcess.Task(
+                    origin.source(), archive.schema(origin.schema()), origin.draft(), isLinked.test(origin.dataset())));
         }
         return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
     }

@@ -89,7 +89,7 @@ public final class VersionArchive {
     /** Leaves out what the site works out or forgets by itself, so that one full export gives the hash of many appends. Empty if a schema is lost. */
     String hashOfSchemas(Publication publication, Secret siteSecret) throws IOException {
         StringBuilder text = new StringBuilder("schemas");
-        for (Publication.Part part : publication.parts()) {
+        for (Publication.Part part : publication.ownParts()) {
             if (part.needsCopy() && !isSchema(schema(part.schema()), part.schema())) {
                 return "";
             }
@@ -100,7 +100,8 @@ public final class VersionArchive {
                             kept.skip(),
                             rare,
                             List.of(),
-                            kept.format().withoutRows())
+                            kept.format().withoutRows(),
+                            kept.borrower())
                     .json()));
         }
         return HexFormat.of().formatHex(siteSecret.derive(text.toString()), 0, 8);

@@ -74,15 +74,16 @@ final class Versions {
     }
 
     synchronized Pin pinCurrent() {
-        return pin(served.lastEntry().getValue());
+        return pin(served.lastEntry().getValue(), current());
     }
 
     synchronized Optional<Pin> pin(DataVersion version) {
-        return Optional.ofNullable(served.get(version)).map(this::pin);
+        return Optional.ofNullable(served.get(version.whole()))
+                .flatMap(whole -> whole.snapshot.narrowedAs(version).map(snapshot -> pin(whole, snapshot)));
     }
 
     synchronized boolean isPinned(DataVersion version) {
-        return served.containsKey(version) && served.get(version).pins > 0;
+        return served.containsKey(version.whole()) && served.get(version.whole()).pins > 0;
     }
 
     synchronized void endGrace() {
@@ -124,9 +125,9 @@ final class Versions {
         return served.keySet().stream().filter(name -> served.get(name).retired).toList();
     }
 
-    private Pin pin(Served version) {
+    private Pin pin(Served version, Snapshot snapshot) {
         version.pins++;
-        return new Pin(version.snapshot, () -> unpin(version));
+        return new Pin(snapshot, () -> unpin(version));
     }
 
     private synchronized void unpin(Served version) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -110,7 +111,8 @@ class TableTest {
                         0,
                         Optional.empty(),
                         false,
-                        PublicationState.UNSTATED);
+                        PublicationState.UNSTATED,
+                        LinkTerms.NONE);
                 heard.addAll(
                         Announcement.decode(new SiteId(site), told.encode()).holdings());
             }

@@ -1,0 +1,212 @@
+package org.larkspur.masked;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.LinkTerms;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.protocol.LinkWire;
+import org.larkspur.protocol.PeerWire;
+import org.larkspur.site.boundary.Release;
+import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.Sharing;
+import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.Linking;
+import org.larkspur.site.store.OrphanedFiles;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.Table;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A lender's side of linking with one partner. While its policy shares its borrowers with that partner, it calls, and gives them for each
+ * dataset that the partner lacks at this version. It then stays on the line, and calls again as soon as either side has changed.
+ */
+final class LinkCalls implements AutoCloseable {
+    static final int BORROWER_BYTES = 2 * Long.BYTES;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LinkCalls.class);
+    private static final Duration LOOKING = Duration.ofMillis(250);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+
+    private final ExchangeContext here;
+    private final MaskedExchange.Site site;
+    private final Linking linking;
+    private final SiteId partner;
+    private final Path files;
+    private volatile boolean closed;
+
+    /** What a call rests on. It ends when either changes. */
+    private record Terms(DataVersion version, SitePolicy policy) {}
+
+    LinkCalls(ExchangeContext here, SiteId partner) {
+        this.here = here;
+        this.site = here.site();
+        this.linking = site.store().linking();
+        this.partner = partner;
+        this.files = linking.folder().lentTo(partner);
+        Thread.ofPlatform().name("link-calls").daemon().start(this::run);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private Terms terms() {
+        return new Terms(site.store().current().version(), site.policy().current());
+    }
+
+    private boolean holds(Terms terms) {
+        return !closed
+                && terms.equals(terms())
+                && site.store().intact()
+                && site.store().behind().isEmpty();
+    }
+
+    private void run() {
+        Duration pause = LOOKING;
+        Optional<Terms> last = Optional.empty();
+        String lastFault = "";
+        try {
+            for (; !closed; Thread.sleep(pause)) {
+                Terms terms = terms();
+                if (!last.equals(Optional.of(terms))) {
+                    linking.forget(failure -> failure.peer().equals(partner));
+                    last = Optional.of(terms);
+                }
+                try {
+                    if (terms.policy.sharingWith(partner).isPresent() && holds(terms)) {
+                        call(terms);
+                    }
+                    pause = LOOKING;
+                    lastFault = "";
+                } catch (IOException | RuntimeException e) {
+                    if (holds(terms) && !e.toString().equals(lastFault)) {
+                        LOG.info("Linking with {} broke off, and will go on: {}", partner, e.toString());
+                    }
+                    lastFault = e.toString();
+                    Duration longer = pause.multipliedBy(2);
+                    pause = !holds(terms) ? LOOKING : longer.compareTo(LONGEST_PAUSE) < 0 ? longer : LONGEST_PAUSE;
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void call(Terms terms) throws IOException {
+        Sharing sharing = terms.policy.sharingWith(partner).orElseThrow();
+        try (LinkSession session =
+                new LinkSession(here.connector().dial(partner, 0), site.log(), here.clock(), () -> holds(terms))) {
+            session.tell(
+                    Release.LINK_OPT_IN,
+                    PeerWire.OptIn.newBuilder()
+                            .setLink(LinkWire.Offer.newBuilder()
+                                    .setVersion(terms.version.name())
+                                    .setIsPrivate(sharing == Sharing.PRIVATE))
+                            .build());
+            LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
+            try (Pin pin = site.store().pin(terms.version).orElseThrow(() -> new IOException("the version is gone"))) {
+                for (LinkWire.Wants.Want want : wants.getWantsList()) {
+                    DatasetName dataset = new DatasetName(want.getDataset());
+                    Table own = pin.snapshot().tables().get(new DatasetName(want.getFollows()));
+                    if (own != null
+                            && terms.policy.objectionTo(own.holding()).isEmpty()
+                            && isFit(pin, own.holding(), dataset, sharing)) {
+                        lend(session, pin, own.holding(), dataset, sharing);
+                        return;
+                    }
+                }
+            }
+            session.tell("nothing to link", LinkWire.Choice.getDefaultInstance());
+            awaitChange(session);
+        }
+    }
+
+    private static void awaitChange(LinkSession session) {
+        try {
+            session.hear(LinkWire.Outcome.getDefaultInstance());
+        } catch (IOException hungUp) {
+            LOG.debug("The call to {} has ended", session.peer(), hungUp);
+        }
+    }
+
+    /** If not, the site says so in its log and to the coordinators. */
+    private boolean isFit(Pin pin, Holding own, DatasetName dataset, Sharing sharing) throws IOException {
+        LinkTerms.Failure failure =
+                new LinkTerms.Failure(partner, dataset, pin.snapshot().version());
+        if (linking.failures().contains(failure)) {
+            return false;
+        }
+        try {
+            if (!own.hasKeys() || own.isLinked()) {
+                throw new ImportException("it has no column 'key'");
+            } else if (sharing == Sharing.PRIVATE) {
+                PrivateMatch.requireNoOrder(linking.borrowersOf(pin, own.dataset()));
+            }
+            return true;
+        } catch (ImportException unfit) {
+            LOG.error("'{}' cannot be linked with '{}' at {}: {}", own.dataset(), dataset, partner, unfit.getMessage());
+            linking.note(failure);
+            return false;
+        }
+    }
+
+    private void lend(LinkSession session, Pin pin, Holding own, DatasetName dataset, Sharing sharing)
+            throws IOException {
+        session.tell(
+                "rows to link",
+                LinkWire.Choice.newBuilder()
+                        .setDataset(dataset.name())
+                        .setRows(own.rows())
+                        .setKeysHigh(own.keys().high())
+                        .setKeysLow(own.keys().low())
+                        .build());
+        LinkWire.Progress progress = session.hear(LinkWire.Progress.getDefaultInstance());
+        RowSource borrowers = linking.borrowersOf(pin, own.dataset());
+        // The partner's words never become part of a path.
+        Path ofDataset = files.resolve(Sha256.hex(dataset + " " + own.dataset()));
+        Path ofSecret = ofDataset.resolve(Sha256.hex(progress.getSecret()));
+        OrphanedFiles.delete(ofDataset, Set.of(ofSecret));
+        if (progress.getRows() < own.rows()) {
+            String version = pin.snapshot().version().name();
+            send(
+                    session,
+                    sharing == Sharing.OPEN
+                            ? borrowers
+                            : new PrivateMatch(session, linking.folder(), here.throttle())
+                                    .knownAmong(borrowers, ofSecret, version),
+                    progress.getRows());
+        }
+        session.endItems();
+        OrphanedFiles.delete(ofSecret, Set.of(ofSecret.resolve(TagFile.LATEST)));
+        if (session.hear(LinkWire.Outcome.getDefaultInstance()).getLinked()) {
+            LOG.info("'{}' is linked with '{}' at {}", own.dataset(), dataset, partner);
+        } else {
+            LOG.error("{} has refused to link '{}' with '{}'. Its log says why", partner, dataset, own.dataset());
+        }
+    }
+
+    private static void send(LinkSession session, RowSource borrowers, long fromRow) throws IOException {
+        ByteBuffer chunk = ByteBuffer.allocate(LinkSession.CHUNK_BYTES);
+        borrowers.sendTo((position, cells, from) -> {
+            Borrower borrower = Borrower.in(cells, from);
+            if (position >= fromRow
+                    && !chunk.putLong(borrower.high()).putLong(borrower.low()).hasRemaining()) {
+                session.sendItems("borrowers", chunk, BORROWER_BYTES);
+            }
+        });
+        session.sendItems("borrowers", chunk, BORROWER_BYTES);
+    }
+}

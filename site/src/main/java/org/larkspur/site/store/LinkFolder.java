@@ -1,0 +1,131 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SortedRows;
+import org.larkspur.site.store.Publication.Part;
+
+/** The files with which links are made, on the state disk. All can be made again. */
+public final class LinkFolder {
+    /** A sort holds up to two and a half times as much. */
+    private static final int SORT_BYTES = 4 << 20;
+
+    private static final String SORTED = ".by-borrower";
+
+    private final Path folder;
+    private final TableDirectory directory;
+    private final Secret siteSecret;
+
+    LinkFolder(StoreSettings settings, TableDirectory directory) {
+        this.folder = settings.folder().resolve("links");
+        this.directory = directory;
+        this.siteSecret = settings.siteSecret();
+    }
+
+    /** At a lender. */
+    public Path lentTo(SiteId partner) {
+        return folder.resolve("lent-to").resolve(partner.name());
+    }
+
+    /** At a partner. */
+    public Path lentBy(SiteId lender, DatasetName dataset) {
+        return folder.resolve("lent-by").resolve(lender.name()).resolve(dataset.name());
+    }
+
+    public Path tagsOf(DatasetName dataset) {
+        return folder.resolve("tags").resolve(dataset.name());
+    }
+
+    /** The same rows in the order of their keys. It takes the same memory however many they are. */
+    public RowSource sorted(RowSource rows) throws IOException {
+        return new SortedRows(rows, Files.createDirectories(folder).resolve(UUID.randomUUID() + ".runs"), SORT_BYTES);
+    }
+
+    /**
+     * @param borrowers with their positions for keys
+     * @return each one's cells and then its position, with the high half of the borrower for a key, in that order
+     */
+    public RowSource byBorrower(RowSource borrowers) throws IOException {
+        double[] row = new double[Borrower.CELLS + 1];
+        return sorted(RowSource.of(
+                row.length,
+                sink -> borrowers.sendTo((position, cells, from) -> {
+                    System.arraycopy(cells, from, row, 0, Borrower.CELLS);
+                    row[Borrower.CELLS] = (double) position;
+                    sink.accept(Borrower.in(row, 0).high(), row, 0);
+                })));
+    }
+
+    /**
+     * A partner's rows as their borrowers and then their other cells, in the order of the borrowers. They are sorted once for all lenders.
+     *
+     * @throws ImportException if a borrower has two
+     */
+    synchronized RowFile byBorrower(Part source) throws IOException {
+        SegmentedTable table = directory.table(source.table());
+        int width = BorrowerColumns.without(table.schema()).size();
+        double[] row = new double[Borrower.CELLS + width];
+        RowSource rows = RowSource.of(
+                row.length,
+                sink -> new StoredRows(table.files()).sendTo((key, cells, from) -> {
+                    Borrower borrower =
+                            width < table.schema().size() ? Borrower.in(cells, from + width) : Borrower.ofKey(key);
+                    borrower.writeTo(row, 0);
+                    System.arraycopy(cells, from, row, Borrower.CELLS, width);
+                    sink.accept(borrower.high(), row, 0);
+                }));
+        StoredBorrowers.require(table, source.dataset());
+        List<Borrower> alike = new ArrayList<>();
+        return new RowFile(folder.resolve(source.table().hex() + SORTED), row.length)
+                .filledFrom(sink -> sorted(rows).sendTo((high, cells, from) -> {
+                    Borrower next = Borrower.in(cells, from);
+                    alike.removeIf(other -> other.high() != high);
+                    if (alike.contains(next)) {
+                        throw new ImportException(
+                                "dataset '%s' has two rows of one borrower, so it cannot be linked. Publish all its rows at once, and the site names the line"
+                                        .formatted(source.dataset()));
+                    }
+                    alike.add(next);
+                    sink.accept(high, cells, from);
+                }));
+    }
+
+    /** Names the set of a partner's people, whatever their cells are. Without the site's secret it tells nothing of them. */
+    String peopleOf(Part source) throws IOException {
+        KeyDigest[] sum = {KeyDigest.EMPTY};
+        StoredBorrowers.of(directory.table(source.table()), source.dataset()).sendTo((_, cells, from) -> {
+            Borrower borrower = Borrower.in(cells, from);
+            sum[0] = sum[0].plus(new KeyDigest(borrower.high(), borrower.low()));
+        });
+        return HexFormat.of().formatHex(siteSecret.derive("people " + sum[0].high() + " " + sum[0].low()), 0, 16);
+    }
+
+    /** Deletes the sorted copies of tables that the site no longer has for its current ones, since an erasure must reach those too. */
+    synchronized void keepCopiesOf(List<Part> current) throws IOException {
+        if (Files.isDirectory(folder)) {
+            List<String> wanted =
+                    current.stream().map(part -> part.table().hex() + SORTED).toList();
+            try (Stream<Path> files = Files.list(folder)) {
+                for (Path file : files.toList()) {
+                    String name = file.getFileName().toString();
+                    if (name.endsWith(SORTED) && !wanted.contains(name)) {
+                        Files.delete(file);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.LinkTerms;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.gate.Rules;
+import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.site.store.Publication.Part;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store's part in linking. At a lender it reads out the borrowers. At a partner it publishes each lender's {@link LinkedRange}, and
+ * makes all the ranges again in the publication that changes their dataset, so that no version has a range of older rows.
+ */
+public final class Linking {
+    private static final Logger LOG = LoggerFactory.getLogger(Linking.class);
+
+    /** Makes tables for a publication, while no other is under way. */
+    interface Tables {
+        List<Part> make() throws IOException;
+    }
+
+    interface Publish {
+        void the(Tables tables) throws IOException;
+    }
+
+    /**
+     * What a lender says of its rows.
+     *
+     * @param matchedWith what {@link #peopleOf} gave, if it names only the borrowers that a private match has found. Otherwise empty
+     */
+    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {}
+
+    private final StoreSettings settings;
+    private final TableDirectory directory;
+    private final Versions versions;
+    private final Publish publish;
+    private final Runnable announce;
+    private final LinkFolder folder;
+    private final LinkedRange ranges;
+    private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
+
+    Linking(
+            StoreSettings settings,
+            TableDirectory directory,
+            TableImporter importer,
+            Versions versions,
+            Publish publish,
+            Runnable announce) {
+        this.settings = settings;
+        this.directory = directory;
+        this.versions = versions;
+        this.publish = publish;
+        this.announce = announce;
+        this.folder = new LinkFolder(settings, directory);
+        this.ranges = new LinkedRange(settings, directory, importer, folder);
+    }
+
+    public LinkFolder folder() {
+        return folder;
+    }
+
+    /** Each row's {@link BorrowerColumns}, with its position for a key. The pin must stay open while they are read. */
+    public RowSource borrowersOf(Pin pin, DatasetName dataset) throws ImportException {
+        return StoredBorrowers.of(
+                directory.table(partOf(pin, dataset).orElseThrow().table()), dataset);
+    }
+
+    /** Names the table that its owner has delivered for a dataset, if there is one. The name must stay at the site. */
+    public Optional<String> sourceOf(Pin pin, DatasetName dataset) {
+        return partOf(pin, dataset).map(part -> part.table().hex());
+    }
+
+    /** Names the set of the people of a partner's dataset. */
+    public String peopleOf(Pin pin, DatasetName dataset) throws IOException {
+        return folder.peopleOf(partOf(pin, dataset).orElseThrow());
+    }
+
+    /** 32 bytes that only this site knows, and that last as long as its secret. */
+    public byte[] secretFor(String purpose) throws IOException {
+        return settings.siteSecret().derive("link " + purpose);
+    }
+
+    private Optional<Part> partOf(Pin pin, DatasetName dataset) {
+        return versions.publications().stream()
+                .filter(held -> held.version().equals(pin.snapshot().version().whole()))
+                .flatMap(held -> held.ownParts().stream())
+                .filter(part -> part.dataset().equals(dataset))
+                .findAny();
+    }
+
+    /**
+     * Publishes a lender's range of one of this site's datasets.
+     *
+     * @param borrowers the lender's, with their positions for keys
+     * @throws ImportException if a rule refuses the range, and then the site serves what it did
+     */
+    public void link(DatasetName dataset, Lent lent, RowSource borrowers) throws IOException {
+        publish.the(() -> {
+            Publication served = versions.publications().getLast();
+            Part source = served.part(dataset).orElseThrow();
+            People.Link link = new People.Link(
+                    dataset,
+                    lent.lender(),
+                    false,
+                    lent.follows(),
+                    versionOf(lent.version(), lent.matchedWith(), source),
+                    lent.keys(),
+                    lent.matchedWith(),
+                    1);
+            return judged(served, dataset, ranges.make(source, link, borrowers));
+        });
+    }
+
+    /** A private match knows nothing of the people who came after it, so its range then counts as that of no version of the lender's. */
+    private DataVersion versionOf(DataVersion lenders, String matchedWith, Part source) throws IOException {
+        return matchedWith.isEmpty() || matchedWith.equals(folder.peopleOf(source))
+                ? lenders.whole()
+                : lenders.whole().narrowedTo("unmatched");
+    }
+
+    /** The tables of a publication, with their people counted, and with new ranges for those that are linked. */
+    List<Part> completed(List<Part> delivered) throws IOException {
+        Optional<Publication> served =
+                versions.publications().reversed().stream().findFirst();
+        List<Part> parts = new ArrayList<>();
+        for (Part part : delivered) {
+            Optional<Part> before = served.flatMap(last -> last.part(part.dataset()));
+            if (before.filter(old -> isOwn(old) != isOwn(part)).isPresent()) {
+                throw new ImportException(
+                        "the name '%s' is that of a dataset and of a lender's range. Rename the dataset"
+                                .formatted(part.dataset()));
+            } else if (!isOwn(part)) {
+                parts.add(part);
+            } else if (before.filter(old ->
+                            old.table().equals(part.table()) && old.currencies().equals(part.currencies()))
+                    .isPresent()) {
+                parts.add(part.with(before.get().people()));
+            } else {
+                parts.add(part.with(new People(rowsPerPerson(part), Optional.empty())));
+                forget(failure -> failure.dataset().equals(part.dataset()));
+                parts.addAll(served.isPresent() ? rangesFor(part, served.get()) : List.of());
+            }
+        }
+        return parts;
+    }
+
+    private static boolean isOwn(Part part) {
+        return part.people().link().isEmpty();
+    }
+
+    private int rowsPerPerson(Part part) throws IOException {
+        SegmentedTable table = directory.table(part.table());
+        if (!BorrowerColumns.areIn(table.schema())) {
+            return 1;
+        }
+        long[] last = {0};
+        long[] run = {0};
+        long[] most = {0};
+        folder.byBorrower(StoredBorrowers.of(table, part.dataset())).sendTo((high, _, _) -> {
+            run[0] = high == last[0] ? run[0] + 1 : 1;
+            last[0] = high;
+            most[0] = Math.max(most[0], run[0]);
+        });
+        return People.rowsPerPerson(most[0], part.dataset());
+    }
+
+    private List<Part> rangesFor(Part source, Publication served) throws IOException {
+        List<Part> fresh = new ArrayList<>();
+        for (Part old : LinkedRange.allOf(served, source.dataset())) {
+            People.Link was = old.people().link().orElseThrow();
+            People.Link link = new People.Link(
+                    was.dataset(),
+                    was.lender(),
+                    false,
+                    was.follows(),
+                    versionOf(was.version(), was.matchedWith(), source),
+                    was.keys(),
+                    was.matchedWith(),
+                    1);
+            fresh.addAll(ranges.make(source, link, StoredBorrowers.of(directory.table(old.table()), old.dataset())));
+        }
+        return fresh.isEmpty() ? fresh : judged(served, source.dataset(), fresh);
+    }
+
+    /** All the ranges and lists of the dataset, with the fresh ones in the place of those that are served. */
+    private List<Part> judged(Publication served, DatasetName dataset, List<Part> fresh) throws IOException {
+        Map<DatasetName, Part> all = new LinkedHashMap<>();
+        served.parts().stream()
+                .filter(part -> part.people()
+                        .link()
+                        .filter(link -> link.dataset().equals(dataset))
+                        .isPresent())
+                .forEach(part -> all.put(part.dataset(), part));
+        Set<SiteId> changed = new HashSet<>();
+        for (Part part : fresh) {
+            Part old = all.put(part.dataset(), part);
+            if (old == null || !old.table().equals(part.table())) {
+                changed.add(part.people().link().orElseThrow().lender());
+            }
+        }
+        LinkRule rule = new LinkRule(
+                new Rules(settings.threshold().getAsInt()),
+                all.values().stream().filter(part -> part.people().isList()).toList(),
+                directory);
+        rule.check(changed);
+        int most = People.rowsPerPerson(rule.rowsPerPerson(), dataset);
+        return all.values().stream()
+                .map(part -> part.with(part.people().withRowsInAll(most)))
+                .toList();
+    }
+
+    /** Runs after each publication, whether it went through or not. */
+    void tidy() {
+        try {
+            folder.keepCopiesOf(versions.publications().reversed().stream()
+                    .findFirst()
+                    .map(Publication::ownParts)
+                    .orElse(List.of()));
+        } catch (IOException e) {
+            LOG.warn("Could not yet delete the sorted copy of an old table: {}", e.toString());
+        }
+    }
+
+    /** The links that this site has given up for now. It announces them. */
+    public Set<LinkTerms.Failure> failures() {
+        return Set.copyOf(failures);
+    }
+
+    public void note(LinkTerms.Failure failure) {
+        failures.add(failure);
+        announce.run();
+    }
+
+    public void forget(Predicate<LinkTerms.Failure> over) {
+        if (failures.removeIf(over)) {
+            announce.run();
+        }
+    }
+}
